@@ -100,11 +100,12 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
    */
   boolean continues(SiteState earlier) {
     // A backup from before release 0.4.0 has no stamp, and only the checks below.
-    if (!earlier.stamps().isEmpty() && !stamps().contains(earlier.stamps().getLast())) {
+    boolean stamped = !earlier.stamps().isEmpty();
+    if (stamped && !stamps().contains(earlier.stamps().getLast())) {
       return false;
     }
     if (lastRestore() != earlier.lastRestore()) {
-      return earlier.isRestoredBy(lastRestore()) && holdsLoadsOf(earlier);
+      return (stamped || earlier.isRestoredBy(lastRestore())) && holdsLoadsOf(earlier);
     }
     return (!earlier.isFounded() || hasFoundingOf(earlier))
         && snapshot.getPlace().getIndex() >= earlier.snapshot.getPlace().getIndex()

@@ -31,9 +31,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +77,8 @@ final class BankSession {
 
     volatile @Nullable BrokenInvariant broken;
 
-    /** Whether the ledger knows which of the ready snapshots this link's bank holds. */
-    private volatile boolean pinsChecked;
+    /** The ready snapshots of which the ledger knows whether this link's bank holds them. */
+    private final Set<Long> pinsChecked = ConcurrentHashMap.newKeySet();
 
     Session(Link<ToBank> link, LinkHello hello, LinkMeter meter, LeaderTerm lead) {
       this.meter = meter;
@@ -188,7 +190,7 @@ final class BankSession {
     CompletableFuture<Void> change = lead.changed.next();
     HistoryPage page = lead.history.page(bank, fed.revision, PAGE_BYTES);
     List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
-    Map<Long, PositionMark> ready = uncheckedPins(fed);
+    Map<Long, PositionMark> ready = HeldSnapshots.pins(bank, fed.pinsChecked, lead);
     if (!fed.progress.isChecked()
         || (page.getRevision() == page.getAfter() && unpinned.isEmpty() && ready.isEmpty())) {
       // It has heard how its last runs ended. Its next hello is told that it has left.
@@ -226,19 +228,11 @@ final class BankSession {
     }
     if (!ready.isEmpty()) {
       HeldSnapshots.note(bank, ready.keySet(), reply.getLackedList(), lead);
-      fed.pinsChecked = true;
+      fed.pinsChecked.removeIf(lead.history::isGone);
+      fed.pinsChecked.addAll(ready.keySet());
     }
     fed.revision = reply.getRevision();
     lead.changed.fire();
-  }
-
-  private Map<Long, PositionMark> uncheckedPins(Session fed) {
-    if (fed.pinsChecked) {
-      return Map.of();
-    }
-    Map<Long, PositionMark> ready = HeldSnapshots.pins(bank, lead);
-    fed.pinsChecked = ready.isEmpty();
-    return ready;
   }
 
   /** The bug that keeps the bank from hearing of runs or pinning their snapshots, if any. */
@@ -274,7 +268,7 @@ final class BankSession {
     Optional<PositionMark> cutting = pin(version);
     SnapshotRecord snapshot = lead.ledger.snapshot(version);
     return snapshot.getState() == SnapshotRecord.State.READY
-        ? Optional.of(HeldSnapshots.pin(snapshot, bank))
+        ? Optional.of(Records.pin(snapshot, bank))
         : cutting;
   }
 
@@ -355,7 +349,7 @@ final class BankSession {
       throw new Unavailable("The run has stopped.");
     }
     if (lead.scheduler.join(call).getFault() == BankFault.SNAPSHOT_GONE) {
-      open.pinsChecked = false;
+      open.pinsChecked.clear();
       throw new Refusal(
           "%s no longer has snapshot %d: it lost data, was restored from a backup, or released it when it was removed."
               .formatted(bank, snapshot));

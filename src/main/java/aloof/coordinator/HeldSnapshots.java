@@ -1,5 +1,6 @@
 package aloof.coordinator;
 
+import aloof.ledger.Records;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.SnapshotRecord;
@@ -12,21 +13,16 @@ import java.util.TreeMap;
 final class HeldSnapshots {
   private HeldSnapshots() {}
 
-  /** Where the bank pinned a ready snapshot. */
-  static PositionMark pin(SnapshotRecord snapshot, String bank) {
-    int seat = snapshot.getBanksList().indexOf(bank);
-    return PositionMark.newBuilder()
-        .setPosition(snapshot.getPositions(seat))
-        .setStamp(seat < snapshot.getStampsCount() ? snapshot.getStamps(seat) : 0)
-        .build();
-  }
-
-  /** The pins to ask the bank about, by version. */
-  static Map<Long, PositionMark> pins(String bank, LeaderTerm lead) {
+  /**
+   * The pins to ask the bank about, by version. A snapshot that has just become ready is among
+   * them, since the bank may have lost its pin while another bank was awaited.
+   */
+  static Map<Long, PositionMark> pins(String bank, Set<Long> checked, LeaderTerm lead) {
     Map<Long, PositionMark> pins = new TreeMap<>();
     lead.history.kept(SnapshotRecord.State.READY).stream()
+        .filter(snapshot -> !checked.contains(snapshot.getVersion()))
         .filter(snapshot -> snapshot.getBanksList().contains(bank))
-        .forEach(snapshot -> pins.put(snapshot.getVersion(), pin(snapshot, bank)));
+        .forEach(snapshot -> pins.put(snapshot.getVersion(), Records.pin(snapshot, bank)));
     return pins;
   }
 

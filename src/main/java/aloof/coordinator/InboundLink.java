@@ -117,7 +117,13 @@ final class InboundLink implements Consumer<FromBank> {
   private void admit(FromBank message, Leader leader) {
     LinkHello hello = message.getHello();
     BankSession line = check(hello, leader);
+    if (isStranger(hello, leader.lead) && hello.getUncut() && isAwaited(leader.lead)) {
+      dismiss(ToBank.newBuilder().setStartOver(true));
+      return;
+    }
     checkLedger(hello, leader.lead);
+    // Only now, since emptied coordinators know no schema but the first.
+    checkSchema(hello, leader.lead);
     if (line.hasLeft()) {
       dismiss(ToBank.newBuilder().setLeft(true));
       return;
@@ -155,8 +161,23 @@ final class InboundLink implements Consumer<FromBank> {
     }
   }
 
+  private static boolean isStranger(LinkHello hello, LeaderTerm lead) {
+    return hello.getLedgerId() != 0 && hello.getLedgerId() != lead.history.ledgerId();
+  }
+
+  /** Only a restored ledger awaits a bank, which may have met these coordinators while empty. */
+  private boolean isAwaited(LeaderTerm lead) {
+    return lead.ledger
+        .members()
+        .find(bank)
+        .orElseThrow()
+        .getProgress()
+        .getIncarnations()
+        .hasAwaited();
+  }
+
   private void checkLedger(LinkHello hello, LeaderTerm lead) {
-    if (hello.getLedgerId() != 0 && hello.getLedgerId() != lead.history.ledgerId()) {
+    if (isStranger(hello, lead)) {
       var session = new BankSession.Session(link, hello, LinkMeter.atCoordinator(), lead);
       judged = session;
       coordinator.strangers().hold(bank, session, lead);
@@ -216,10 +237,17 @@ final class InboundLink implements Consumer<FromBank> {
       throw new Refusal(
           "It speaks link version " + hello.getVersion() + ", not " + Dialer.VERSION + ".");
     }
+    return leader
+        .line(bank)
+        .orElseThrow(
+            () ->
+                new Refusal("It is not a member: the operator admits it with aloof banks --add."));
+  }
+
+  private static void checkSchema(LinkHello hello, LeaderTerm lead) {
     // A bank that joined later was founded with a later version. A restored ledger may have to
     // announce that again, and it can't come into force without the word of this former member.
-    if (Schemas.orFirst(leader.lead.history.status().getSchemasList(), leader.lead.ledger.schema())
-        .stream()
+    if (Schemas.orFirst(lead.history.status().getSchemasList(), lead.ledger.schema()).stream()
         .filter(
             version ->
                 version.getState() == SchemaVersion.State.IN_FORCE
@@ -230,12 +258,6 @@ final class InboundLink implements Consumer<FromBank> {
       throw new Refusal(
           "Its schema differs from the ledger's in names, order, transforms, scales or ids.");
     }
-
-    return leader
-        .line(bank)
-        .orElseThrow(
-            () ->
-                new Refusal("It is not a member: the operator admits it with aloof banks --add."));
   }
 
   private void answer(FromBank message, Supplier<LeaderReply> reply) {

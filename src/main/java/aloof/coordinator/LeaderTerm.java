@@ -127,7 +127,7 @@ public final class LeaderTerm {
     }
     command.setFormat(Ledger.FORMAT).setTerm(term).setNow(now());
     try {
-      return log.submit(ledger, FeatureLevel.FIFTH, command.build().toByteString(), WRITE_TIMEOUT)
+      return log.submit(ledger, FeatureLevel.SIXTH, command.build().toByteString(), WRITE_TIMEOUT)
           .asReadOnlyByteBuffer()
           .getLong();
     } catch (Refusal e) {

@@ -11,10 +11,14 @@ import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * The banks that hold the history of another ledger, as all do once the coordinators have been
@@ -40,7 +44,9 @@ public final class Strangers {
   private final Scheduler scheduler;
   private final Signal arrived;
   private final Map<String, Long> dialedAt = new ConcurrentSkipListMap<>();
-  private final Map<String, BankSession.Session> held = new ConcurrentHashMap<>();
+
+  /** Every try that is kept open, since its gateway doesn't dial again meanwhile. */
+  private final List<BankSession.Session> held = new CopyOnWriteArrayList<>();
 
   /** The highest revision in a bank's hellos. Only its live copy has been sent the last ones. */
   private final Map<String, Long> furthest = new ConcurrentHashMap<>();
@@ -66,23 +72,26 @@ public final class Strangers {
   void hold(String bank, BankSession.Session session, LeaderTerm lead) {
     dialedAt.put(bank, scheduler.nanos());
     if (isRecent(askedAt) && !session.hello.getWaiting() && !session.hello.getShutOut()) {
-      holdIfFurthest(bank, session);
+      furthest.merge(bank, session.hello.getRevision(), Math::max);
+      held.add(session);
       arrived.fire();
       while (isRecent(askedAt) && session.isOpen() && lead.holds()) {
         scheduler.sleep(LeaderTerm.RETRY);
       }
-      held.remove(bank, session);
+      held.remove(session);
       session.calls.fail(bank + " has hung up.");
       // The ledger may have been restored meanwhile, so it is judged at its next hello.
       throw new Unavailable(bank + " is to dial again.");
     }
   }
 
-  private synchronized void holdIfFurthest(String bank, BankSession.Session session) {
-    long revision = session.hello.getRevision();
-    if (furthest.merge(bank, revision, Math::max) == revision) {
-      held.put(bank, session);
-    }
+  /** A deposed gateway may have dialed after its successor. */
+  private Optional<BankSession.Session> best(String bank) {
+    long revision = furthest.getOrDefault(bank, 0L);
+    return held.stream()
+        .filter(session -> session.isOpen() && session.link.peer().bank().equals(bank))
+        .filter(session -> session.hello.getRevision() >= revision)
+        .max(Comparator.comparingLong(session -> session.hello.getTerm()));
   }
 
   void forget(String bank) {
@@ -97,8 +106,8 @@ public final class Strangers {
       scheduler.sleep(DIAL_WAIT);
     }
     askedAt = scheduler.nanos();
-    arrived.until(() -> held.containsKey(query.getBank()), DIAL_WAIT);
-    BankSession.Session session = held.get(query.getBank());
+    arrived.until(() -> best(query.getBank()).isPresent(), DIAL_WAIT);
+    BankSession.Session session = best(query.getBank()).orElse(null);
     if (session == null) {
       return CopyPart.getDefaultInstance();
     }

@@ -205,6 +205,10 @@ public final class Gateway {
     endpoint.serve(ConfirmedLoads.POSITION, (_, _) -> Int64Value.of(uplink.recordedPosition()));
     confirmer.serve(
         endpoint, LoadConfirmer.ORDER, new ListOrder(log, history, uplink, consortium)::obstacle);
+    confirmer.serve(
+        endpoint,
+        LoadConfirmer.OUTSIDER,
+        new BeforeJoining(config.bank(), log, history, uplink)::obstacle);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
     routes =

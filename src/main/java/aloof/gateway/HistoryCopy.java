@@ -5,6 +5,7 @@ import aloof.ledger.Ledger;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.CopiedHistory;
+import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
@@ -31,10 +32,18 @@ public final class HistoryCopy implements StateMachine {
     return CopiedHistory.newBuilder().setFormat(Ledger.FORMAT).setPage(page).build().toByteString();
   }
 
+  static ByteString forget(long ledgerId) {
+    return CopiedHistory.newBuilder()
+        .setFormat(Ledger.FORMAT)
+        .setForget(ledgerId)
+        .build()
+        .toByteString();
+  }
+
   private static CopiedHistory parse(ByteString bytes) {
     CopiedHistory copied = Stored.parse(CopiedHistory.parser(), bytes);
     Ledger.checkFormat(copied.getFormat());
-    if (!copied.hasPage()) {
+    if (!copied.hasPage() && !copied.hasForget()) {
       throw StateMachine.unknownCommand();
     }
     return copied;
@@ -48,6 +57,18 @@ public final class HistoryCopy implements StateMachine {
   @Override
   public ByteString apply(long index, ByteString command) {
     CopiedHistory copied = parse(command);
+    if (copied.hasPage()) {
+      take(copied);
+    } else if (copied.getForget() == history.ledgerId() && !history.hasCutSnapshot()) {
+      // That ledger found the bank whole, but knew nothing of its earlier loads.
+      history.restore(
+          HistoryPage.newBuilder().setBehind(true).build(), HistoryIndex.getDefaultInstance());
+    }
+    changed.fire();
+    return ByteString.EMPTY;
+  }
+
+  private void take(CopiedHistory copied) {
     HistoryPage page = copied.getPage();
     if (history.ledgerId() != 0 && history.ledgerId() != page.getLedgerId()) {
       throw new Refusal("This bank holds the history of another ledger.");
@@ -57,8 +78,6 @@ public final class HistoryCopy implements StateMachine {
     } else {
       history.merge(page);
     }
-    changed.fire();
-    return ByteString.EMPTY;
   }
 
   @Override

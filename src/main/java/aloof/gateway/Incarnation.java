@@ -4,6 +4,7 @@ import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankReport;
+import aloof.proto.CatalogHead;
 import aloof.proto.IncarnationState;
 import aloof.proto.LinkHello;
 import aloof.raft.FeatureLevel;
@@ -17,6 +18,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -111,24 +113,24 @@ public final class Incarnation implements StateMachine {
     return told.getRestore() == log.lastRestore() ? 0 : told.getRenamed();
   }
 
-  private static boolean lacksSafeguards(IncarnationState self) {
+  static boolean lacksSafeguards(IncarnationState self) {
     return self.getRestore() != 0 && !self.getAdmitted();
   }
 
   // Each of these takes the state at the hello that was answered, and does nothing after a later
   // one.
 
-  /** Takes the catalog's history, which changes whenever the group may have gone back. */
-  void admit(IncarnationState self, long history) {
+  /**
+   * @param whole whether the ledger has found that this catalog lacks nothing
+   */
+  void admit(IncarnationState self, CatalogHead catalog, boolean whole) {
     IncarnationState now = current();
     if (isSame(self, now)) {
-      change(
-          now,
-          now.toBuilder()
-              .setAdmitted(true)
-              .setWaiting(false)
-              .setLinkedCopy(copy.value())
-              .setLinkedHistory(history));
+      var next = now.toBuilder().setAdmitted(true).setWaiting(false).setLinkedCopy(copy.value());
+      if (whole) {
+        next.setWholeHistory(catalog.getHistory()).setWholeLife(Catalog.life(catalog));
+      }
+      change(now, next);
     }
   }
 

@@ -12,6 +12,7 @@ import aloof.rpc.Role;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
 import java.time.Duration;
@@ -44,6 +45,13 @@ public record LoadConfirmer(
       new Method<>(
           "gateway.ConfirmOrder",
           ConfirmOrder.getDefaultInstance(),
+          StringValue.getDefaultInstance(),
+          CONFIRM.callers());
+
+  static final Method<BoolValue, StringValue> OUTSIDER =
+      new Method<>(
+          "gateway.ConfirmOutsider",
+          BoolValue.getDefaultInstance(),
           StringValue.getDefaultInstance(),
           CONFIRM.callers());
 
@@ -114,6 +122,14 @@ public record LoadConfirmer(
 
   public ConfirmedLoads confirmed() {
     return new ConfirmedLoads(network, members, scheduler);
+  }
+
+  /** Comes before a change that won't wait for the ledger. See {@link BeforeJoining}. */
+  public void requireOutsider(boolean wasMember) {
+    askOrRefuse(
+        OUTSIDER,
+        BoolValue.of(wasMember),
+        "Nothing is stored, since --before-joining is only for a bank that is no member.");
   }
 
   /** Comes before a list column is read. See {@link ListOrder}. */

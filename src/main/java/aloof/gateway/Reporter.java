@@ -5,6 +5,7 @@ import aloof.ledger.Members;
 import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
 import aloof.proto.BankSpending;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogSchemas;
 import aloof.proto.ConfirmLoad;
 import aloof.proto.IncarnationState;
@@ -43,9 +44,12 @@ final class Reporter {
     this.feed = feed;
   }
 
-  /** Takes back the safeguards that the bank has lost, and returns the marks that it lacks. */
-  List<PositionMark> check(BankProgress known, BankSpending spent) {
-
+  /**
+   * Takes back the safeguards that the bank has lost, and returns the marks that it lacks.
+   *
+   * @param restored whether it holds nothing but a backup
+   */
+  List<PositionMark> check(BankProgress known, BankSpending spent, boolean restored) {
     bank.open();
     // A deposed leader would find that it lacks its successor's loads.
     log.catchUp(TIMEOUT);
@@ -61,6 +65,7 @@ final class Reporter {
     privacy.recover(known.getSafeguards(), spent);
     if (known.getSafeguards().getPseudonyms()
         && !usesPseudonyms()
+        && !(restored && Members.endsPseudonyms(known.getSafeguards(), bank.lastMark()))
         && !BankSchemas.hasLostPseudonyms(bank.head())) {
       bank.change(SchemaChange.newBuilder().setHadPseudonyms(true));
     }
@@ -104,9 +109,14 @@ final class Reporter {
     return marks.stream().filter(bank::has).toList();
   }
 
-  /** By the end of a {@link #check}, it has changed if the bank's folders may have gone back. */
-  long history() {
-    return bank.head().getHistory();
+  /** By the end of a {@link #check}, its history has changed if the folders may have gone back. */
+  CatalogHead head() {
+    return bank.head();
+  }
+
+  /** Any later load may have been stored after the folders were put back, unknown to any ledger. */
+  long surePosition(IncarnationState self) {
+    return bank.lastPositionIn(self.getWholeLife());
   }
 
   LinkHello.Builder introduce(Incarnation incarnation, IncarnationState self) {
@@ -120,7 +130,11 @@ final class Reporter {
   /** Never blocks. */
   BankReport.Builder report(List<PositionMark> lacking) {
     BankReport.Builder report = BankReport.newBuilder();
-    CatalogSchemas schemas = bank.head().getSchemas();
+    // First, so that the rest is no older than the load that it names.
+    PositionMark mark = bank.lastMark();
+    CatalogHead head = bank.head();
+    boolean pseudonyms = BankSchemas.pseudonyms(head).areOn();
+    CatalogSchemas schemas = head.getSchemas();
     if (schemas.hasAgreed()) {
       report
           .getSchemaBuilder()
@@ -129,14 +143,15 @@ final class Reporter {
           .setReady(schemas.getReady());
     }
     return report
-        .setMark(bank.lastMark())
+        .setMark(mark)
         .addAllLacking(lacking)
         .setFeedDay(feed.known())
         .setSafeguards(
             privacy
                 .safeguards()
                 .addAllRevokedTokens(revoked.ids())
-                .setPseudonyms(usesPseudonyms()));
+                .setPseudonyms(pseudonyms)
+                .setPseudonymsUnused(pseudonyms && head.getNewestBegun() == 0));
   }
 
   private boolean usesPseudonyms() {

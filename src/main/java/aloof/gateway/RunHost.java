@@ -142,6 +142,11 @@ final class RunHost {
     }
   }
 
+  /** Drops the history of coordinators that the bank met between their loss and their restore. */
+  void forgetLedger(long ledgerId) {
+    log.submit(copy, FeatureLevel.SIXTH, HistoryCopy.forget(ledgerId), WRITE_TIMEOUT);
+  }
+
   private SyncReply sync(SyncRequest request) {
     // The copy and the pins are written side by side, since every run waits for both.
     var copied =
@@ -150,7 +155,7 @@ final class RunHost {
             () ->
                 log.submit(
                     copy,
-                    FeatureLevel.FIFTH,
+                    FeatureLevel.SIXTH,
                     HistoryCopy.command(request.getPage()),
                     WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();

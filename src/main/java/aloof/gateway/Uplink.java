@@ -70,8 +70,8 @@ final class Uplink {
   private volatile @Nullable Connection current;
   private volatile @Nullable Connection lastRecorded;
 
-  /** The bank can't go back while a member that has held its link runs on. */
-  private volatile boolean hasLinked;
+  /** The bank can't go back while a member that a ledger has found whole runs on. */
+  private volatile boolean wasWhole;
 
   /** While this member dials: its latest try at each coordinator. */
   private final Map<String, Connection> tries = new ConcurrentSkipListMap<>();
@@ -252,9 +252,9 @@ final class Uplink {
           "%s has no load with the key '%s' at position %d. If that receipt is right, the bank has lost data: load again what is missing, then have the operator run aloof accept-loss."
               .formatted(config.bank(), last.getKey(), last.getPosition()));
     }
-    if (last.getPosition() > connection.doubtedAt && history.behind(config.bank()).isPresent()) {
+    if (!connection.whole && last.getPosition() > reporter.surePosition(incarnation.current())) {
       throw new Refusal(
-          "That load came after the ledger's restore, so it shows nothing. Give the last receipt from before it.");
+          "That load was stored after the gateways' restart, so it shows nothing. Give the last receipt from before it.");
     }
     connection.vouched = true;
     changed.fire();
@@ -373,6 +373,9 @@ final class Uplink {
     volatile @Nullable ToBank welcome;
     volatile String refusal = "";
 
+    /** Where its hello said that the history ends. */
+    private volatile HistoryPage copied = HistoryPage.getDefaultInstance();
+
     /** The position of the last reported mark that the ledger is known to hold. */
     volatile long recorded;
 
@@ -382,8 +385,8 @@ final class Uplink {
     volatile boolean vouched;
     volatile boolean doubtEnded;
 
-    /** No later load can show that the bank has all that a lost ledger knew. */
-    volatile long doubtedAt;
+    /** Whether this link has shown that the ledger neither misses a load nor doubts the bank. */
+    volatile boolean whole;
 
     // Guarded by this: what the check found, once it is done, and the last report.
     private @Nullable List<PositionMark> lacking;
@@ -419,7 +422,8 @@ final class Uplink {
     void check() {
       ToBank known = Objects.requireNonNull(welcome);
       trust.add(known.getOwnNotes().getNotesList());
-      List<PositionMark> found = reporter.check(known.getWelcome(), known.getSpent());
+      List<PositionMark> found =
+          reporter.check(known.getWelcome(), known.getSpent(), Incarnation.lacksSafeguards(self));
       if (!self.getAdmitted() && self.getRestore() == 0) {
         reporter.dateKey(found);
       }
@@ -427,15 +431,12 @@ final class Uplink {
           .unreported(known.getSpent())
           .ifPresent(spent -> scheduler.start("report the spending", () -> remind(spent)));
       Incarnations told = known.getWelcome().getIncarnations();
-      doubtedAt =
-          told.hasDoubtedAt()
-              ? told.getDoubtedAt()
-              : reporter.report(found).getMark().getPosition();
+      whole = found.isEmpty() && !told.hasAwaited();
       // The members that would change the history may have yet to, but then the gate is still shut.
       boolean mayHaveGoneBack =
-          !hasLinked
+          !wasWhole
               && ((told.hasAwaited() && tokens.isShutEverywhere())
-                  || reporter.history() != incarnation.current().getLinkedHistory());
+                  || reporter.head().getHistory() != incarnation.current().getWholeHistory());
       synchronized (this) {
         lacking = found;
         restarted = mayHaveGoneBack;
@@ -453,8 +454,11 @@ final class Uplink {
     /** Until the history is back, the bank would deny the disclosures that its log has lost. */
     void admit() {
       if (history.revision() >= Objects.requireNonNull(welcome).getRevision()) {
-        incarnation.admit(self, reporter.history());
-        hasLinked = true;
+        boolean found = whole;
+        incarnation.admit(self, reporter.head(), found);
+        if (found) {
+          wasWhole = true;
+        }
       }
     }
 
@@ -510,6 +514,15 @@ final class Uplink {
       }
     }
 
+    private void startOver() {
+      try {
+        host.forgetLedger(copied.getLedgerId());
+      } catch (Unavailable _) {
+        // The next hello gets the same answer.
+      }
+      link.close();
+    }
+
     private void standDown(boolean forGood) {
       try {
         if (forGood) {
@@ -549,7 +562,7 @@ final class Uplink {
     void hello() {
       try {
         LinkHello.Builder hello = reporter.introduce(incarnation, self);
-        HistoryPage copied = history.end();
+        copied = history.end();
         egress.hello(
             hello
                 .setVersion(Dialer.VERSION)
@@ -562,6 +575,7 @@ final class Uplink {
                 .setRevision(copied.getRevision())
                 .setAuthor(copied.getAuthor())
                 .setBehind(copied.getBehind())
+                .setUncut(!history.hasCutSnapshot())
                 .build());
       } catch (Unavailable _) {
         link.close();
@@ -612,6 +626,8 @@ final class Uplink {
         scheduler.start("send the history back", () -> sendCopy(message));
       } else if (message.hasWait() || message.hasShutOut()) {
         scheduler.start("stand down", () -> standDown(message.hasShutOut()));
+      } else if (message.hasStartOver()) {
+        scheduler.start("forget the history", this::startOver);
       } else if (message.hasCoordinators()) {
         boolean fromLeader = welcome != null;
         scheduler.start("note the coordinators", () -> note(message.getCoordinators(), fromLeader));
@@ -632,6 +648,10 @@ final class Uplink {
         doubtEnded = true;
         changed.fire();
       } else if (message.hasSync() || message.hasSolve()) {
+        // Pages come only once the ledger has judged this link's report.
+        if (message.hasSync() && !message.getSync().getPage().getBehind()) {
+          whole = true;
+        }
         accounts.note(message);
         scheduler.start(
             "answer the coordinator",

@@ -190,6 +190,13 @@ public final class History {
         .filter(run -> run.getStatus() == RunRecord.Status.PROVISIONAL && asks(run, question));
   }
 
+  /** No run before this one belongs to the night. */
+  public synchronized long firstRunOf(long night) {
+    return runsAfter(night - 1)
+        .mapToLong(run -> run.getQuestion().getRun())
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** The runs on later snapshots, newest first. */
   private Stream<RunRecord> runsAfter(long snapshot) {
     return newestRuns()
@@ -381,6 +388,14 @@ public final class History {
     return newest(snapshots.keySet(), archive.snapshotVersions(), limit)
         .flatMap(version -> snapshot(version).stream())
         .toList();
+  }
+
+  /** Whether any snapshot has ever been ready. */
+  public synchronized boolean hasCutSnapshot() {
+    return Stream.concat(
+            snapshots.values().stream(),
+            archive.snapshotVersions().flatMap(version -> archive.snapshot(version).stream()))
+        .anyMatch(snapshot -> snapshot.getPositionsCount() > 0);
   }
 
   /** The snapshots that are being cut, or that are ready, oldest first. */

@@ -56,7 +56,7 @@ public final class Ledger implements StateMachine {
   public static final String SCHEDULE = "schedule";
 
   /** Of commands and saved states, the ledger's and its copies'. Release 0.N.0 wrote format N. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   public static final String OUTDATED =
       "Another change has reached the ledger since this one was sent, so nothing was changed. Look again, and repeat it if it is still wanted.";
@@ -195,6 +195,8 @@ public final class Ledger implements StateMachine {
                 .clearStanding()
                 .clearSchemas()
                 .clearBehind()
+                .clearMembers()
+                .addAllMembers(command.getFormat() > 5 ? members.live() : List.of())
                 .setLosses(command.getFormat() > 3 ? members.losses() : 0)
                 .addAllStanding(StandingQuestions.of(settings, history))
                 .setScheduled(settings.hasSchedule())
@@ -509,7 +511,8 @@ public final class Ledger implements StateMachine {
           fresh,
           question.toBuilder().setSnapshot(snapshot.getVersion()).build(),
           settings,
-          history);
+          history,
+          format);
     }
   }
 
@@ -672,14 +675,14 @@ public final class Ledger implements StateMachine {
       case RETENTION_MILLIS ->
           next.setRetentionMillis(change.getRetentionMillis()).clearRetireFrom();
       case SCHEDULE ->
-          next.clearHeld()
+          next.setHeld(settings.getHeld() && format > 5 && !change.getResumes())
               .setSchedule(
                   format > 3
                       ? change.getSchedule()
                       : replacing(settings.getSchedule(), change.getSchedule()));
       case NO_SCHEDULE -> next.clearSchedule();
       case RESUME -> next.clearHeld();
-      case ADMIT -> admit(change.getAdmit());
+      case ADMIT -> admit(change.getAdmit(), format);
       case REMOVE -> remove(change.getRemove(), format);
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
       case TAKE_OVER -> takeOver(change.getTakeOver(), format);
@@ -700,11 +703,11 @@ public final class Ledger implements StateMachine {
   }
 
   /** During the hold the operator repeats admissions that the backup lacks. */
-  private void admit(AdmitBank admit) {
+  private void admit(AdmitBank admit, int format) {
     String bank = admit.getName();
     boolean unknown = members.find(bank).isEmpty();
     boolean joins = !members.names().contains(bank);
-    members.admit(admit);
+    members.admit(admit, format);
     if (!settings.getHeld()) {
       return;
     }
@@ -861,9 +864,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public synchronized void requireEmpty() {
-    if (!history.running().isEmpty()
-        || history.snapshots(Integer.MAX_VALUE).stream()
-            .anyMatch(snapshot -> snapshot.getPositionsCount() > 0)) {
+    if (!history.running().isEmpty() || history.hasCutSnapshot()) {
       throw new Refusal(
           "This ledger holds snapshots or a running run. Only coordinators that were emptied can be restored.");
     }

@@ -8,6 +8,7 @@ import aloof.proto.BankReport;
 import aloof.proto.Feeds;
 import aloof.proto.Incarnations;
 import aloof.proto.LedgerCommand;
+import aloof.proto.LiveMember;
 import aloof.proto.PositionMark;
 import aloof.proto.Safeguards;
 import aloof.proto.SnapshotRecord;
@@ -60,6 +61,21 @@ public final class Members {
     return byName.values().asList();
   }
 
+  /** What every bank keeps of the present members, for a {@link Rebuild}. */
+  List<LiveMember> live() {
+    return all().stream().filter(bank -> !bank.getLeft()).map(Members::live).toList();
+  }
+
+  private static LiveMember live(BankRecord bank) {
+    Incarnations known = bank.getProgress().getIncarnations();
+    var member =
+        LiveMember.newBuilder()
+            .setName(bank.getName())
+            .setLive(known.getLive())
+            .addAllFormer(known.getFormerList());
+    return (known.hasCopy() ? member.setCopy(known.getCopy()) : member).build();
+  }
+
   /** The PEM text of each bank that has one. A bank that has left must still learn that it has. */
   public Map<String, String> authorities() {
     return all().stream()
@@ -102,7 +118,10 @@ public final class Members {
     }
     Safeguards reported = report.getSafeguards();
     Safeguards.Builder kept = next.getSafeguardsBuilder();
-    kept.setPseudonyms(kept.getPseudonyms() || reported.getPseudonyms());
+    if (reported.getPseudonyms()) {
+      boolean used = kept.getPseudonyms() && !kept.getPseudonymsUnused();
+      kept.setPseudonyms(true).setPseudonymsUnused(!used && reported.getPseudonymsUnused());
+    }
     // Under the same key, the bank may hold a stricter policy that it made of this one.
     if (reported.getPolicyChange() != 0 && reported.getPolicyChange() != kept.getPolicyChange()) {
       kept.setPolicyChange(reported.getPolicyChange()).setPolicy(reported.getPolicy());
@@ -135,6 +154,13 @@ public final class Members {
   /** The progress after a report of this incarnation, with the same version. */
   public static BankProgress after(BankProgress before, LedgerCommand.ReportOrBuilder report) {
     BankProgress.Builder next = after(before, report.getReport()).toBuilder();
+    BankReport said = report.getReport();
+    if (report.getRestored()
+        && said.hasSafeguards()
+        && !said.getSafeguards().getPseudonyms()
+        && endsPseudonyms(before.getSafeguards(), said.getMark())) {
+      next.getSafeguardsBuilder().clearPseudonyms().clearPseudonymsUnused();
+    }
     if (report.getIncarnation() != 0) {
       next.getIncarnationsBuilder().setLinked(report.getIncarnation());
       boolean awaited = isAwaited(before.getIncarnations(), report);
@@ -144,9 +170,7 @@ public final class Members {
         // It can't name the marks that it lacked, so no copy can show that it has them.
         next.getIncarnationsBuilder().setAwaited(NOBODY);
       } else if (awaited && report.getReport().getRestarted()) {
-        next.getIncarnationsBuilder()
-            .setAwaited(ADMINISTRATOR)
-            .setDoubtedAt(next.getMark().getPosition());
+        next.getIncarnationsBuilder().setAwaited(ADMINISTRATOR);
       } else if (awaited) {
         next.getIncarnationsBuilder().clearAwaited();
       }
@@ -158,9 +182,17 @@ public final class Members {
     return next.build();
   }
 
+  /**
+   * Whether a backup without pseudonyms, and with this last mark, takes the place of machines that
+   * had turned them on. Its records can get none, and no other record has had one.
+   */
+  public static boolean endsPseudonyms(Safeguards kept, PositionMark ofBackup) {
+    return kept.getPseudonymsUnused() && ofBackup.getPosition() > 0;
+  }
+
   private static void noteSender(Incarnations.Builder known, BankReport report) {
     if (report.getVouched() && known.getAwaited() == ADMINISTRATOR) {
-      known.clearAwaited().clearDoubtedAt();
+      known.clearAwaited();
     }
     if (report.hasCopy()) {
       boolean upgraded = known.getLive() != 0 && !known.hasCopy();
@@ -261,6 +293,11 @@ public final class Members {
     return behind;
   }
 
+  /** The first sentence of why a bank is behind names the loss, and the rest is advice. */
+  public static String loss(String whyBehind) {
+    return whyBehind.substring(0, whyBehind.indexOf(". ") + 1);
+  }
+
   private static String whyBehind(String bank, BankProgress progress) {
     long lost =
         progress.getLostList().stream().mapToLong(PositionMark::getPosition).max().orElse(0);
@@ -292,7 +329,7 @@ public final class Members {
   }
 
   /** A bank that returns keeps its progress, so that leaving is no way around a loss. */
-  void admit(AdmitBank admit) {
+  void admit(AdmitBank admit, int format) {
     String bank = admit.getName();
     if (List.of("", Ledger.OPERATOR, Ledger.SCHEDULE).contains(bank)) {
       throw new Refusal("A bank can't be called '" + bank + "'.");
@@ -306,7 +343,7 @@ public final class Members {
               + " is a member already, with another authority. Give --replace to trust this one in its place.");
     }
 
-    put(record.setAuthority(admit.getAuthority()).setLeft(false));
+    put(record.setAuthority(admit.getAuthority()).setLeft(false).setByOperator(format > 5));
   }
 
   void remove(String bank) {
@@ -326,7 +363,7 @@ public final class Members {
     // Release 0.2.0 knew no incarnations, and its entries must replay to the same state.
     if (progress.hasIncarnations()) {
       if (isInDoubt(progress.getIncarnations())) {
-        progress.getIncarnationsBuilder().clearAwaited().clearDoubtedAt();
+        progress.getIncarnationsBuilder().clearAwaited();
       }
       settle(progress, progress.getLostList());
       progress.getIncarnationsBuilder().setMayBeEmpty(progress.getIncarnations().hasCopy());
@@ -344,7 +381,7 @@ public final class Members {
       known.setAwaited(known.getLive());
       put(record);
     } else if (known.getAwaited() == ADMINISTRATOR) {
-      known.setAwaited(NOBODY).clearDoubtedAt();
+      known.setAwaited(NOBODY);
       put(record);
     }
   }

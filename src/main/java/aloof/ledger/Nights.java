@@ -18,15 +18,18 @@ public final class Nights {
    * repeats one of that night's runs, or makes up for one that ended without a list.
    */
   public static void stamp(
-      RunRecord.Builder run, Question asked, LedgerSettings settings, History history) {
+      RunRecord.Builder run, Question asked, LedgerSettings settings, History history, int format) {
     if (!History.makesList(asked) || Coverage.isPartial(asked)) {
       return;
     }
+    boolean mayShorten = format < 6 || run.getRequestedBy().equals(Ledger.OPERATOR);
     Optional<RunRecord> repeated =
         settings.getNightRunsList().stream()
             .flatMap(id -> history.run(id).stream())
             .filter(
-                first -> repeats(asked, first) || (settings.hasSchedule() && makesUp(asked, first)))
+                first ->
+                    repeats(asked, first)
+                        || (settings.hasSchedule() && makesUp(asked, first, mayShorten)))
             .findFirst();
     if (repeated.isPresent()) {
       run.setNight(repeated.get().getNight()).setScheduledNight(true);
@@ -42,12 +45,17 @@ public final class Nights {
         && asked.getPerBank() <= first.getQuestion().getPerBank();
   }
 
-  /** A shorter list would take the place of the one that the night still owes. */
-  private static boolean makesUp(Question asked, RunRecord first) {
+  /**
+   * A shorter list would take the place of the one that the night still owes.
+   *
+   * @param mayShorten whether the asker may settle for shorter own lists
+   */
+  private static boolean makesUp(Question asked, RunRecord first, boolean mayShorten) {
     return isLike(asked, first.getQuestion())
         && asked.getSnapshot() > first.getQuestion().getSnapshot()
         && asked.getTop() == first.getQuestion().getTop()
         && asked.getPerBank() <= first.getQuestion().getPerBank()
+        && (mayShorten || asked.getPerBank() == first.getQuestion().getPerBank())
         && first.getStatus() != RunRecord.Status.RUNNING
         && first.getStatus() != RunRecord.Status.COMMITTED;
   }

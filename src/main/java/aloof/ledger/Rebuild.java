@@ -3,26 +3,31 @@ package aloof.ledger;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.BankProgress;
 import aloof.proto.BankRecord;
 import aloof.proto.ConsortiumStatus;
 import aloof.proto.HistoryPage;
+import aloof.proto.Incarnations;
 import aloof.proto.LedgerSettings;
 import aloof.proto.LedgerState;
 import aloof.proto.LinkHello;
+import aloof.proto.LiveMember;
 import aloof.proto.PackedList;
+import aloof.proto.PositionMark;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.StoredList;
 import aloof.raft.BulkFiles;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -132,41 +137,85 @@ public final class Rebuild {
     return page.setRevision(Math.max(revision, used.last())).build();
   }
 
-  /** Configs still name the banks that were removed, so the last snapshot says who is a member. */
+  /**
+   * The members are those of the emptied coordinators. Their configs may lack a bank or still name
+   * one that was removed, so they must agree with the history, unless the operator has spoken.
+   */
   private List<BankRecord> members(List<BankRecord> known) {
-    Set<String> members = new TreeSet<>(hellos.keySet());
-    if (!snapshots.isEmpty()) {
-      SnapshotRecord last = snapshots.lastEntry().getValue();
-      members = Sets.newTreeSet(Iterables.concat(last.getBanksList(), last.getWithoutList()));
-    }
-    List<BankRecord> records = new ArrayList<>();
+    Set<String> last = lastMembers();
     for (BankRecord bank : known) {
-      var record =
-          bank.toBuilder()
-              .clearProgress()
-              .setLeft(!members.remove(bank.getName()) || bank.getLeft());
-      LinkHello hello = hellos.getOrDefault(bank.getName(), LinkHello.getDefaultInstance());
-      if (hello.getWasLinked()) {
-        record.getProgressBuilder().getIncarnationsBuilder().setCopy(hello.getCopy());
-        // It has had the operator's word already, and would else be closed until it gets that
-        // again.
-        if (hello.getRestored()) {
-          record
-              .getProgressBuilder()
-              .getIncarnationsBuilder()
-              .setLive(hello.getIncarnation())
-              .setLinked(hello.getIncarnation());
-        }
+      if (!last.remove(bank.getName()) && !bank.getLeft() && !bank.getByOperator()) {
+        throw new Refusal(
+            "The coordinators' configs name %s, which the banks don't know as a member. Run aloof banks with --remove for it, or with --add if it is one, and repeat this."
+                .formatted(bank.getName()));
       }
-      record.getProgressBuilder().setHighest(highest(bank.getName()));
-      records.add(record.build());
     }
-    if (!members.isEmpty()) {
+    if (!last.isEmpty()) {
       throw new Refusal(
-          "The last snapshot also holds %s, which these coordinators don't know. Admit each with aloof banks --add, and repeat this."
-              .formatted(String.join(", ", members)));
+          "The lost ledger also holds %s, which these coordinators don't know. Admit each with aloof banks --add, and repeat this."
+              .formatted(String.join(", ", last)));
     }
-    return records;
+    return known.stream()
+        .map(bank -> bank.toBuilder().setProgress(progress(bank.getName())).build())
+        .toList();
+  }
+
+  /** Before format 6, only snapshots named them. */
+  private Set<String> lastMembers() {
+    if (status.getMembersCount() > 0) {
+      return new TreeSet<>(Lists.transform(status.getMembersList(), LiveMember::getName));
+    }
+    if (snapshots.isEmpty()) {
+      return new TreeSet<>(hellos.keySet());
+    }
+    SnapshotRecord last = snapshots.lastEntry().getValue();
+    return Sets.newTreeSet(Iterables.concat(last.getBanksList(), last.getWithoutList()));
+  }
+
+  private BankProgress progress(String bank) {
+    var progress = BankProgress.newBuilder().setHighest(highest(bank));
+    if (hellos.containsKey(bank)) {
+      lastPin(bank).ifPresent(progress::setMark);
+    }
+    LinkHello hello = hellos.getOrDefault(bank, LinkHello.getDefaultInstance());
+    Optional<LiveMember> named =
+        status.getMembersList().stream()
+            .filter(member -> member.getName().equals(bank) && member.getLive() != 0)
+            .findFirst();
+    if (named.isPresent()) {
+      progress.setIncarnations(incarnations(named.get(), hello));
+    } else if (hello.getWasLinked()) {
+      var known = progress.getIncarnationsBuilder().setCopy(hello.getCopy());
+      // It has had the operator's word already, and would else be closed until it gets that again.
+      if (hello.getRestored()) {
+        known.setLive(hello.getIncarnation()).setLinked(hello.getIncarnation());
+      }
+    }
+    return progress.build();
+  }
+
+  private static Incarnations incarnations(LiveMember member, LinkHello dialed) {
+    if (member.getFormerList().contains(dialed.getIncarnation())) {
+      throw new Unavailable(
+          "Only replaced machines of %1$s have dialed, so nothing was restored. Stop them, start its live ones, and repeat this. To do without it, run aloof banks --remove %1$s first."
+              .formatted(member.getName()));
+    }
+    var known =
+        Incarnations.newBuilder()
+            .setLive(member.getLive())
+            .setLinked(member.getLive())
+            .addAllFormer(member.getFormerList());
+    return (member.hasCopy() ? known.setCopy(member.getCopy()) : known).build();
+  }
+
+  /** The other banks' copies may show a load that this one has lost, whatever its loaders say. */
+  private Optional<PositionMark> lastPin(String bank) {
+    return snapshots.descendingMap().values().stream()
+        .filter(cut -> cut.getState() == SnapshotRecord.State.READY)
+        .filter(cut -> cut.getBanksList().contains(bank) && !cut.getLackedByList().contains(bank))
+        .map(cut -> Records.pin(cut, bank))
+        .filter(pin -> pin.getStamp() != 0)
+        .findFirst();
   }
 
   private long highest(String bank) {

@@ -2,6 +2,7 @@ package aloof.ledger;
 
 import aloof.proto.ConsortiumStatus;
 import aloof.proto.HistoryPage;
+import aloof.proto.PositionMark;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import com.google.protobuf.Message;
@@ -65,5 +66,14 @@ public final class Records {
       records.put(page.getStatus().getRevision(), page.getStatus());
     }
     return records;
+  }
+
+  /** Where the bank pinned a ready snapshot. */
+  public static PositionMark pin(SnapshotRecord snapshot, String bank) {
+    int seat = snapshot.getBanksList().indexOf(bank);
+    return PositionMark.newBuilder()
+        .setPosition(snapshot.getPositions(seat))
+        .setStamp(seat < snapshot.getStampsCount() ? snapshot.getStamps(seat) : 0)
+        .build();
   }
 }

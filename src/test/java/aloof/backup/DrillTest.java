@@ -64,6 +64,9 @@ class DrillTest {
   @Test
   void aDrillListsAndLoadsWithNothingButTheBanksBackup() throws IOException {
     assertProductionIsWhole();
+    // Uses the night's account, and adds a record that has never left.
+    production.run("run").ok();
+    new Line(production).put(0, 0, id -> id, 0);
     // The drill's own key has this name too.
     production.run("revoke", "--bank", BANK, "--name", BANK + "-auditor").ok();
     production.run("backup", "--bank", BANK, "--to", backup).ok();
@@ -79,6 +82,8 @@ class DrillTest {
       for (String site : List.of("", BANK)) {
         assertNotEquals(production.folder().copy(site), drill.folder().copy(site));
       }
+      drill.run("policy", "--bank", BANK, "--allowance", 0).ok();
+      assertEquals("committed", drill.run("run", "--json").ok().json().path("status").asString());
       assertEquals("10:11", Line.head(drill.run("results", "--run", 1, "--json").ok().json(), 1));
       assertNotEquals(0, drill.run("run", "--snapshot", 1, "--top", 1, "--neighbors", 2).exit());
       assertEquals("10:15", Line.head(new Line(drill).run(SMALL), 1));

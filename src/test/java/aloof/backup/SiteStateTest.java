@@ -4,11 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ledger.Ledger;
+import aloof.proto.BackupStamps;
 import aloof.proto.LedgerState;
 import aloof.proto.RaftSnapshot;
 import aloof.proto.SavedCatalog;
+import aloof.raft.ratis.BackupService;
 import aloof.storage.catalog.Catalog;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Which backup a later one may replace. */
@@ -47,5 +52,24 @@ class SiteStateTest {
   @Test
   void aBankThatWasFoundedBeforeThereWereOriginsIsNotReplaced() {
     assertFalse(bank(1, 7).continues(bank(1, 0)));
+  }
+
+  private static SiteState stamped(long restore, Long... stamps) {
+    var all = BackupStamps.newBuilder().addAllStamps(List.of(stamps)).build();
+    return SiteState.of(
+        ledger(7).snapshot().toBuilder()
+            .putMachines(BackupService.STAMPS, all.toByteString())
+            .putMachines(BackupService.RESTORER, ByteString.copyFrom(Longs.toByteArray(restore)))
+            .build());
+  }
+
+  @Test
+  void aRestoredSiteGrewOutOfEachBackupUpToTheRestoredOne() {
+    SiteState restored = stamped(0, 1L, 2L);
+    SiteState now = stamped(restored.restoreKey(5), 1L, 2L, 4L);
+    assertTrue(now.continues(stamped(0, 1L)));
+    assertTrue(now.continues(restored));
+    assertFalse(now.continues(stamped(0, 1L, 2L, 3L)));
+    assertFalse(now.continues(stamped(0)));
   }
 }

@@ -3,9 +3,11 @@ package aloof.backup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import aloof.web.Http;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,12 +73,23 @@ class UnlinkedLoadTest {
   }
 
   @Test
-  void aBankThatHasMetNoLedgerLoadsOnItsOwnWord() throws IOException {
+  void aBankThatHasMetNoLedgerLoadsOnTheWordOfALoaderThatHasMetNone() throws IOException {
     try (TestCluster cluster = TestCluster.start(dir, 1, 1, "--features", 1)) {
+      Path rows = file("1.csv", "id,f0\n1,5\n");
+      Path job = cluster.issueKey(BANK, "loader", "job", dir.resolve("job"));
+      Object[] load = {"ingest", "--cluster", job, "--bank", BANK, rows};
+      Object[] asBefore = ObjectArrays.concat(load, "--before-joining");
+      assertTrue(Aloof.run(asBefore).exits(2).err().contains("is a member"));
+      assertEquals(
+          0, cluster.run("counts", "--bank", BANK, "--json").ok().json().get("records").intValue());
+      Aloof.run(load).ok();
+
       cluster.kill(COORDINATORS);
       cluster.wipe("bank-01-node-01");
       cluster.local().start("bank-01-node-01");
-      cluster.run("ingest", "--bank", BANK, "--before-joining", file("1.csv", "id,f0\n1,5\n")).ok();
+      cluster.run("ingest", "--bank", BANK, "--before-joining", rows).ok();
+      cluster.run("token", "resume", "--bank", BANK).ok();
+      assertTrue(Aloof.run(asBefore).exits(1).err().contains("has been a member"));
     }
   }
 

@@ -161,6 +161,20 @@ class CoordinatorTest {
     assertEquals(List.of("a", "b"), operator.overview().getUnreachableList());
   }
 
+  @Test
+  void aLostLedgersMemberIsHeardWhateverSchemaItJoinedUnder() {
+    var later = SCHEMA.toMessage().toBuilder().setScales(1, 100);
+    assertEquals(
+        Strangers.REFUSAL,
+        new Played("a", hello -> hello.setLedgerId(2).setSchema(later)).refusal());
+  }
+
+  @Test
+  void emptiedCoordinatorsMakeNoBankForgetItsLedger() {
+    assertEquals(
+        Strangers.REFUSAL, new Played("a", hello -> hello.setLedgerId(2).setUncut(true)).refusal());
+  }
+
   private void assertShutOutBy(UnaryOperator<LinkHello.Builder> history) {
     assertTrue(new Played("a", history).refusal().contains("later history"));
     assertTrue(new Played("b").refusal().contains("shut out for good"));

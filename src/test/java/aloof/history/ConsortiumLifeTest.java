@@ -85,8 +85,7 @@ class ConsortiumLifeTest {
   private void aBankJoins() {
     Path authority = cluster.local().addBank("west", 1);
     cluster.local().start("west-node-01");
-    routine.feed("west");
-    cluster.run("banks", "--add", authority).ok();
+    routine.feed("west", () -> cluster.run("banks", "--add", authority).ok(), "--before-joining");
     assertCovers(routine.nextList(), BANK, "bank-02", "bank-03", "west");
   }
 

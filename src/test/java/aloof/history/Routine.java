@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,7 +62,7 @@ final class Routine implements AutoCloseable {
 
   Routine(TestCluster cluster) {
     this.cluster = cluster;
-    cluster.folder().banks().forEach(this::feed);
+    cluster.folder().banks().forEach(bank -> feed(bank, () -> {}));
     work = List.of(repeat(this::loadAll, loadRounds), repeat(this::runAndCheck, runs));
   }
 
@@ -76,10 +77,11 @@ final class Routine implements AutoCloseable {
         Thread.ofPlatform().daemon()::start);
   }
 
-  /** Gives a bank its first records, and more from now on. */
-  void feed(String bank) {
+  /** Gives a bank its first records under these options, and more once it has joined. */
+  void feed(String bank, Runnable join, Object... options) {
     sent.put(bank, new CopyOnWriteArrayList<>());
-    load(bank);
+    load(bank, options);
+    join.run();
     fed.add(bank);
   }
 
@@ -111,19 +113,19 @@ final class Routine implements AutoCloseable {
     }
   }
 
-  private void load(String bank) {
+  private void load(String bank, Object... options) {
     int from = sent.get(bank).size();
     for (int i = 0; i < LOAD_ROWS; i++) {
       sent.get(bank).add(random.doubles(3, -100, 100).toArray());
     }
-    ingest(bank, from);
+    ingest(bank, from, options);
   }
 
   void reload(String bank) {
     betweenLoads(() -> ingest(bank, 0));
   }
 
-  private void ingest(String bank, int from) {
+  private void ingest(String bank, int from, Object... options) {
     List<double[]> rows = List.copyOf(sent.get(bank));
     String csv =
         IntStream.range(from, rows.size())
@@ -131,8 +133,8 @@ final class Routine implements AutoCloseable {
             .collect(Collectors.joining("", "id,a,b,c\n", ""));
     try {
       Path file = Files.writeString(cluster.dir().resolveSibling(bank + ".csv"), csv);
-      // A member still waits for the ledger under this option.
-      cluster.run("ingest", "--bank", bank, "--before-joining", file).ok();
+      Object[] command = {"ingest", "--bank", bank, file};
+      cluster.run(ObjectArrays.concat(command, options, Object.class)).ok();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,6 +13,7 @@ import aloof.proto.TakeOver;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which copies of a bank a restored ledger takes to have all that the bank acknowledged. */
@@ -163,5 +164,24 @@ class ForgottenLoadsTest {
     test.change(ChangeSettings.newBuilder().setAcceptLoss("a"));
     report("a", RESTORED, 6, true);
     assertFalse(isBehind("a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({RESTORED + ", true, false", RESTORED + ", false, true", LIVE + ", true, true"})
+  void onlyARestoreEndsPseudonymsAndOnlyIfNoRecordHadOne(long next, boolean unused, boolean kept) {
+    report("a", LIVE, 5, false);
+    for (boolean said : List.of(unused, true)) {
+      var emptied = from(EMPTIED, 0);
+      emptied
+          .getReportBuilder()
+          .getSafeguardsBuilder()
+          .setPseudonyms(true)
+          .setPseudonymsUnused(said);
+      report("a", emptied);
+    }
+    var without = from(next, 5);
+    without.getReportBuilder().getSafeguardsBuilder();
+    report("a", without);
+    assertEquals(kept, progress("a").getSafeguards().getPseudonyms());
   }
 }

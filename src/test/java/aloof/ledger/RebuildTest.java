@@ -8,10 +8,12 @@ import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.ChangeSettings;
 import aloof.proto.HistoryPage;
 import aloof.proto.LedgerState;
 import aloof.proto.LinkHello;
 import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
 import aloof.raft.MemoryFiles;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,9 +47,13 @@ class RebuildTest {
   private Ledger finish(String... known) {
     var emptied = LedgerState.newBuilder();
     Stream.of(known).forEach(bank -> emptied.addMembersBuilder().setName(bank));
+    return finish(emptied.build());
+  }
+
+  private Ledger finish(LedgerState emptied) {
     MemoryFiles files = new MemoryFiles();
     Ledger ledger = new Ledger(files, () -> {});
-    ledger.restore(rebuild.finish(emptied.build(), files).toByteString());
+    ledger.restore(rebuild.finish(emptied, files).toByteString());
     return ledger;
   }
 
@@ -70,10 +76,45 @@ class RebuildTest {
   }
 
   @Test
-  void aBankThatOnlyTheConfigsStillNameIsNoMember() {
+  void configsAloneNeitherAdmitABankNorDropOne() {
     add("a", copy(2.5));
-    assertEquals(List.of("a", "b"), finish("a", "b", "removed").members().names());
+    refused("configs name removed", () -> finish("a", "b", "removed"));
     refused("also holds b", () -> finish("a"));
+  }
+
+  @Test
+  void theOperatorsWordOnMembersStands() {
+    add("a", copy(2.5));
+    TestLedger emptied = new TestLedger();
+    emptied.admit("west");
+    emptied.change(ChangeSettings.newBuilder().setRemove("b"));
+    var state = Stored.parse(LedgerState.parser(), emptied.ledger.save());
+    assertEquals(List.of("a", "west"), finish(state).members().names());
+  }
+
+  @Test
+  void aBankThatJoinedAfterTheLastSnapshotIsAMember() {
+    TestLedger lost = new TestLedger();
+    lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2)));
+    lost.admit("west");
+    add("a", lost.history.page("a", 0, Long.MAX_VALUE).toBuilder());
+    assertEquals(List.of("a", "b", "west"), finish("a", "b", "west").members().names());
+    refused("also holds west", () -> finish("a", "b"));
+  }
+
+  @Test
+  void aBankMustHaveWhatItPinnedLast() {
+    var page = copy(2.5);
+    page.getSnapshotsBuilder(0)
+        .setState(SnapshotRecord.State.READY)
+        .addAllPositions(List.of(4L, 5L))
+        .addAllStamps(List.of(41L, 51L))
+        .addLackedBy("a");
+    add("a", page);
+    add("b", HistoryPage.newBuilder().setLedgerId(7));
+    Members members = finish("a", "b").members();
+    assertEquals(51, members.member("b").getProgress().getMark().getStamp());
+    assertEquals(0, Members.marks(members.member("a").getProgress()).count());
   }
 
   @Test

@@ -43,9 +43,14 @@ class ScheduleChangeTest {
   }
 
   private void set(String when, NightlySchedule.Builder schedule) {
+    set(when, schedule, false);
+  }
+
+  private void set(String when, NightlySchedule.Builder schedule, boolean resumes) {
     test.at(when);
     test.change(
         ChangeSettings.newBuilder()
+            .setResumes(resumes)
             .setSchedule(Nightly.planned(schedule.build(), current(), test.history, test.now)));
   }
 
@@ -141,7 +146,7 @@ class ScheduleChangeTest {
   }
 
   @Test
-  void aRestoredScheduleStartsNothingUntilItIsSetAgain() {
+  void aRestoredScheduleStartsNothingUntilItIsResumed() {
     set("2027-03-01T12:00:00Z", daily("02:00", "UTC"));
     test.at("2027-03-02T03:00:00Z");
     test.restore(test.ledger.save());
@@ -154,7 +159,7 @@ class ScheduleChangeTest {
     assertEquals(Status.INCOMPLETE, missed.getStatus());
     assertTrue(missed.getReason().contains("--resume"), missed::getReason);
 
-    set("2027-03-03T07:00:00Z", current().toBuilder());
+    set("2027-03-03T07:00:00Z", current().toBuilder(), true);
     RunRecord run = night();
     assertEquals(Status.RUNNING, run.getStatus());
     assertEquals(test.now + DEADLINE.toMillis(), run.getDeadline());

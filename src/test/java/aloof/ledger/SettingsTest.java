@@ -12,6 +12,7 @@ import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.CutSnapshot;
 import aloof.proto.LedgerCommand;
+import aloof.proto.NightlySchedule;
 import aloof.proto.PositionMark;
 import aloof.proto.TakeOver;
 import java.time.Duration;
@@ -85,6 +86,15 @@ class SettingsTest {
     assertEquals(Ledger.HELD, assertThrows(Refusal.class, () -> cut("a")).getMessage());
     test.change(read().setResume(true));
     assertTrue(cut("a") > 0);
+  }
+
+  @Test
+  void aRepeatedScheduleLeavesTheHold() {
+    test.restore(test.ledger.save());
+    test.change(read().setSchedule(NightlySchedule.getDefaultInstance()));
+    assertTrue(test.ledger.settings().getHeld());
+    test.change(read().setSchedule(NightlySchedule.getDefaultInstance()).setResumes(true));
+    assertFalse(test.ledger.settings().getHeld());
   }
 
   @Test

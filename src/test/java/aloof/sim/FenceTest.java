@@ -281,7 +281,7 @@ class FenceTest {
     }
 
     LoadReceipt later = storeOutlier();
-    assertTrue(keeper.vouch(later).contains("after the ledger's restore"));
+    assertTrue(keeper.vouch(later).contains("after the gateways' restart"));
     assertEquals(putBack, keeper.vouch(last).contains("has lost data"));
     assertEquals(!putBack, whyBehind().isEmpty());
     if (!putBack) {
@@ -388,5 +388,20 @@ class FenceTest {
     Disasters.started(new CopyKeeper(joining, bank, early).newCopy(SiteImage.EMPTY, "drill"));
     // One of the simulation's rules is that no second copy reports.
     assertDoesNotThrow(() -> joining.sim.runFor(Duration.ofMinutes(1)));
+  }
+
+  @Test
+  void aPinThatARestoreHasDroppedShowsOnceItsSnapshotIsCut() {
+    SiteImage image = disasters.takeImage();
+    Runnable mend = disasters.cutOff(line.world.sites.getLast());
+    var operator = line.trial.analyst.client();
+    var cut = line.trial.fork(() -> operator.snapshot(operator.newKey(), Duration.ofHours(1)));
+    line.sim.runFor(Duration.ofSeconds(10));
+    disasters.restore(image);
+    mend.run();
+    line.trial.finish("the cut", List.of(cut));
+    line.sim.runFor(Duration.ofSeconds(5));
+    assertEquals(
+        List.of("bank-1"), line.obtain(() -> operator.snapshots(1)).getFirst().getLackedByList());
   }
 }

@@ -130,7 +130,7 @@ final class LostHub {
     world.coordinators.forEach(Host::start);
   }
 
-  private SimRaft.Saved readCopies() {
+  SimRaft.Saved readCopies() {
     SimProcess process = sim.process("restore");
     MemoryFiles files = new MemoryFiles();
     LedgerState state =

@@ -1,9 +1,13 @@
 package aloof.sim;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.coordinator.Strangers;
 import aloof.gateway.TokenGate;
+import aloof.model.Unavailable;
+import aloof.proto.CopyQuery;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.TokenResumption;
@@ -48,18 +52,70 @@ class LostHubTest {
   @Test
   void aDeposedGatewaysCopyIsNotTakenForItsBanks() {
     assertEquals(Line.LEADERS, line.list());
-    Host deposed = line.world.host(line.bank().group.leader().orElseThrow());
-    List<Host> peers = line.bank().hosts.stream().filter(host -> host != deposed).toList();
-    deposed.process().pause();
-    line.world.network.cut(peers, List.of(deposed));
-    line.bank().group.keepDeposedLeaders();
+    Host deposed = depose();
 
     RunRecord run = listThatOnlyTheFirstBankGets();
-    line.world.network.cut(peers, line.world.coordinators);
+    line.world.network.cut(peersOf(deposed), line.world.coordinators);
     deposed.process().resume();
 
     hub.rebuild(Duration.ofSeconds(30));
     assertEquals(Line.LEADERS, line.list(run));
+  }
+
+  @Test
+  void aDeposedGatewayThatDialsOnceDoesNotHideItsSuccessor() {
+    assertEquals(Line.LEADERS, line.list());
+    line.sim.runFor(Duration.ofSeconds(5));
+    hub.emptyCoordinators();
+    Host deposed = depose();
+    line.sim.runFor(Duration.ofSeconds(10));
+    assertTrue(isCopyRead());
+
+    deposed.process().resume();
+    line.sim.runFor(Duration.ofSeconds(5));
+    deposed.kill();
+    line.sim.runFor(Duration.ofSeconds(1));
+    assertTrue(isCopyRead());
+  }
+
+  private boolean isCopyRead() {
+    var query = CopyQuery.newBuilder().setBank(line.bank().name).build();
+    return line.obtain(
+            () ->
+                line.trial.analyst.persist(
+                    () ->
+                        line.world.askCoordinators(line.trial.driver, Strangers.READ_COPY, query)))
+        .hasPage();
+  }
+
+  /** Pauses the leading gateway, which won't hear of its successor. */
+  private Host depose() {
+    Host deposed = line.world.host(line.bank().group.leader().orElseThrow());
+    deposed.process().pause();
+    line.world.network.cut(peersOf(deposed), List.of(deposed));
+    line.bank().group.keepDeposedLeaders();
+    return deposed;
+  }
+
+  private List<Host> peersOf(Host member) {
+    return line.bank().hosts.stream().filter(host -> host != member).toList();
+  }
+
+  @Test
+  void replacedMachinesAloneFeedNoRebuild() {
+    Site old = disasters.copyOf(disasters.takeImage(), "old machines returned");
+    new CopyKeeper(line.trial, line.bank(), disasters).relocate();
+    Runnable mend = disasters.cutOff(line.bank());
+    hub.emptyCoordinators();
+    Disasters.started(old);
+    line.sim.runFor(Duration.ofSeconds(10));
+
+    String said = line.obtain(() -> assertThrows(Unavailable.class, hub::readCopies).getMessage());
+    assertTrue(said.contains("Only replaced machines of bank-1"), said);
+    mend.run();
+    line.sim.runFor(Duration.ofSeconds(30));
+    hub.rebuild(Duration.ZERO);
+    var _ = hub.resume(false);
   }
 
   /** The last member to start finds the others voting, and leaves it to them to note a restart. */

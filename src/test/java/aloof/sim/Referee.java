@@ -49,6 +49,7 @@ final class Referee {
   private final World world;
   private final List<Books> books;
   private final Map<Life, Long> seenRevisions = new HashMap<>();
+  private final Set<Long> interimLedgers = new HashSet<>();
   private final NavigableMap<Long, Map<String, Long>> positions = new TreeMap<>();
   private final Set<Long> lostSnapshots = new HashSet<>();
   private final Map<Long, Schema> schemas = new HashMap<>();
@@ -131,8 +132,17 @@ final class Referee {
         .toList();
   }
 
+  /** What emptied coordinators have told a bank before their restore is to be forgotten. */
+  void disregard(History emptied) {
+    interimLedgers.add(emptied.ledgerId());
+  }
+
   private void inspect(History history, long lastRestore) {
     Life life = new Life(history, lastRestore);
+    if (interimLedgers.contains(history.ledgerId())) {
+      seenRevisions.remove(life);
+      return;
+    }
     Long before = seenRevisions.get(life);
     long revision = history.revision();
     if (before != null && before == revision) {

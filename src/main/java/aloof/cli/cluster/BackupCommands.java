@@ -6,6 +6,7 @@ import aloof.backup.FromBanks;
 import aloof.backup.Restore;
 import aloof.backup.Summary;
 import aloof.cli.common.ClusterOption;
+import aloof.cli.privacy.PolicyCommands;
 import aloof.model.Refusal;
 import aloof.rpc.Subject;
 import aloof.server.setup.ClusterFolder;
@@ -87,6 +88,10 @@ final class BackupCommands {
       } else {
         print("Restored", drill.runOn(HostsFile.read(hosts), dir, System.err::println), false);
       }
+      // The backup may hold a night that has used its cap.
+      try (ClusterFolder folder = ClusterFolder.open(dir)) {
+        PolicyCommands.grantNight(folder, folder.banks().getFirst());
+      }
     }
   }
 
@@ -138,7 +143,7 @@ final class BackupCommands {
             "Its members are "
                 + String.join(", ", backup.members())
                 + (source.banks
-                    ? ". Repeat any change of members since the last snapshot, and set the schedule and the retention again."
+                    ? ". Set the schedule and the retention again."
                     : ". Repeat any later change of members, schema, schedule or retention.")
                 + " The nights and the banks' runs then wait for aloof schedule --resume.");
       }

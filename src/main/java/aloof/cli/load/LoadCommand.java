@@ -140,6 +140,7 @@ abstract class LoadCommand implements Runnable {
     }
     try (ClusterFolder folder = opened.get()) {
       LoadReceipt last = null;
+      confirmation.check(folder, bank);
       for (Receipt receipt : store(folder, source, progress, work)) {
         receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
         if (receipt.stored() != null) {

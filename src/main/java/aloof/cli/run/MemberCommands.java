@@ -1,6 +1,7 @@
 package aloof.cli.run;
 
 import aloof.gateway.ConsortiumClient;
+import aloof.ledger.Members;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -160,8 +161,10 @@ public final class MemberCommands {
       client.change(ChangeSettings.newBuilder().setAcceptLoss(bank).build(), before);
       System.out.println(
           behind
-              ? "Runs go on with the data that " + bank + " has now."
-              : bank + " has all the data that it has reported.");
+              ? "Accepted: %s Runs go on with the data that it has now."
+                  .formatted(Members.loss(before.getStatus().getBehindOrThrow(bank)))
+              : bank
+                  + " has all the data that it has reported. Runs go on with it, even if that is none.");
       return 0;
     }
   }

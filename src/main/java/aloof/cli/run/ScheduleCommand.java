@@ -95,8 +95,11 @@ final class ScheduleCommand extends OperatorCommand {
         time != null || off ? client.change(change.build()) : client.overview();
     LedgerSettings found = overview.getSettings();
     if (resume && found.getHeld()) {
+      // Set anew, so that the hold is not taken from the deadline of a night that is due.
       var same =
-          found.hasSchedule() ? change.setSchedule(found.getSchedule()) : change.setResume(true);
+          found.hasSchedule()
+              ? change.setSchedule(found.getSchedule()).setResumes(true)
+              : change.setResume(true);
       overview = client.change(same.build(), overview);
     }
     System.out.println(

@@ -18,6 +18,7 @@ abstract class WriteCommand extends BankCommand {
   @Override
   BankClient client(ClusterFolder folder) {
     opened = folder;
+    confirmation.check(folder, bank);
     return ifMatch.applyTo(super.client(folder));
   }
 

@@ -52,7 +52,7 @@ import java.util.function.Supplier;
  * Holds runs to the bank's limits. A run that draws on a night's {@linkplain AccountRules account}
  * counts that account and its {@link SharedDay} against the cap, so no run outside them spends it.
  * The others count all runs of the last 24 hours, and their new records also against the allowance.
- * The budget covers both.
+ * The budget covers both. A {@link Night} has one cap in all, unless a grant gives it another.
  *
  * <p>A record that a limit counts already takes no more of it, unless it is new. So a run's own
  * records are held to the cap and the budget too, or a lowered limit would not bind its repeat.
@@ -79,11 +79,19 @@ public final class RunLimits implements DisclosureLog {
       Set<String> members,
       boolean listed,
       long began,
+      Night night,
       RecordCount own,
       RecordCount ofGroup) {
     /** One scheduled night doesn't count against the next, even if its question is not agreed. */
     long nightsSince() {
       return record.getScheduledNight() ? began - AccountRules.APART_MILLIS : SharedDay.ALWAYS;
+    }
+
+    /** Without a schedule, a run on the allowance is one of the others, whatever its snapshot. */
+    boolean sharesItsNightsCap(Optional<Draw> draw) {
+      return draw.map(Draw::account)
+          .map(on -> night.number() != 0 && !(on.getGranted() && on.getNight() == night.number()))
+          .orElse(record.getScheduledNight());
     }
   }
 
@@ -211,6 +219,7 @@ public final class RunLimits implements DisclosureLog {
     return new SharedDay(
         history,
         draw.account().getNumber(),
+        run.night(),
         draw.after().getGrantedList(),
         spare ? SharedDay.NEVER : run.nightsSince());
   }
@@ -220,7 +229,8 @@ public final class RunLimits implements DisclosureLog {
     long next = accounts.getOpenList().getLast().getNumber() + 1;
     long nightsSince = scheduled ? SharedDay.NEVER : SharedDay.ALWAYS;
     return spending.aloneAt(
-        new SharedDay(history, next, accounts.getGrantedList(), nightsSince), now.getMillis());
+        new SharedDay(history, next, Night.none(history), accounts.getGrantedList(), nightsSince),
+        now.getMillis());
   }
 
   /** What the bank's wall clock will show at a time of the bank, or shows now if that is past. */
@@ -326,7 +336,9 @@ public final class RunLimits implements DisclosureLog {
                       .draw()
                       .map(draw -> PointAccounts.countsAgainst(day(terms.run(), draw), other))
                       .orElse(
-                          !other.getScheduledNight() || other.getAt() > terms.run().nightsSince());
+                          !other.getScheduledNight()
+                              || other.getAt() > terms.run().nightsSince()
+                              || terms.run().night().has(other.getRun()));
       if (total + points.inDay(terms.time().getMillis(), counted) > limit) {
         return false;
       }
@@ -369,7 +381,7 @@ public final class RunLimits implements DisclosureLog {
     spent
         .setPoints(charge.getPoints())
         .setAt(Math.max(spent.getAt(), charge.getAt()))
-        .setInDay(spending.inDay(time.getMillis(), Long.MIN_VALUE).size());
+        .setInDay(inDay(time.getMillis()));
     if (spent.getRecords() == 0 && charge.hasAccount()) {
       spent.setAccount(charge.getAccount());
     }
@@ -382,6 +394,10 @@ public final class RunLimits implements DisclosureLog {
         .filter(account -> spent.hasAccount() && account.getNumber() == spent.getAccount())
         .forEach(account -> spent.setInAccount(spending.in(account, time.getMillis()).size()));
     return BankSpending.newBuilder().setTime(time).setAccounts(accounts).addRuns(spent).build();
+  }
+
+  private long inDay(long now) {
+    return spending.inDay(now, Night.none(history), SharedDay.ALWAYS).size();
   }
 
   /** What is spent and the ledger lacks, as it does after its own restore. */
@@ -478,7 +494,7 @@ public final class RunLimits implements DisclosureLog {
               .setGranted(disclosures.isGranted())
               .setNewInDay(spending.fromAllowance(day))
               .setNewInMonth(spending.fromAllowance(month))
-              .setRecordsInDay(spending.inDay(now, Long.MIN_VALUE).size())
+              .setRecordsInDay(inDay(now))
               .setPointsInDay(points.inDay(now, _ -> true));
         });
   }
@@ -588,8 +604,11 @@ public final class RunLimits implements DisclosureLog {
         on -> caps.add(new Limit(spending.in(on.account(), now), cap, named + " a night")));
     Used inDay =
         draw.map(on -> spending.in(day(run, on), now))
-            .orElseGet(() -> spending.inDay(now, run.nightsSince()));
+            .orElseGet(() -> spending.inDay(now, run.night(), run.nightsSince()));
     caps.add(new Limit(inDay, cap, named + " in 24 hours"));
+    if (run.sharesItsNightsCap(draw)) {
+      caps.add(new Limit(spending.in(run.night(), now), cap, named + " a night"));
+    }
     List<Limit> limits = new ArrayList<>(caps);
     Long budget = rules.budget();
     if (budget != null) {
@@ -635,6 +654,7 @@ public final class RunLimits implements DisclosureLog {
             .filter(first -> first.getMethod() == asked.getMethod())
             .isPresent(),
         clock.now().getMillis(),
+        Night.of(run, history),
         new RecordCount(
             Span.EVER,
             archive.run(id).map(DisclosureState.Run::getFirstBatch).orElse(size),

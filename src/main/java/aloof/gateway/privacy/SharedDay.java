@@ -9,10 +9,11 @@ import java.util.List;
  * What a run on an account shares its cap and its points with: all that drew on any account in the
  * last 24 hours. Only a granted night stands apart, and so does one scheduled night from the next.
  *
+ * @param night the run's own, which may have begun on another account
  * @param granted the accounts that grants have opened
  * @param nightsSince the time from which the schedule's other nights count
  */
-record SharedDay(History history, long account, List<Long> granted, long nightsSince) {
+record SharedDay(History history, long account, Night night, List<Long> granted, long nightsSince) {
   /** For a run of no scheduled night. */
   static final long ALWAYS = Long.MIN_VALUE;
 
@@ -27,7 +28,7 @@ record SharedDay(History history, long account, List<Long> granted, long nightsS
     if (granted.contains(account) || granted.contains(drawnOn)) {
       return Share.NONE;
     }
-    if (nightsSince == ALWAYS || !isScheduled(run)) {
+    if (nightsSince == ALWAYS || night.has(run) || !isScheduled(run)) {
       return Share.ALL;
     }
     if (at <= nightsSince) {

@@ -37,6 +37,8 @@ final class Spending {
 
   private record Taken(long at, long records) {}
 
+  private record AllRuns(Night own, long nightsSince) {}
+
   final Departures departures = new Departures();
   private final Disclosures disclosures;
   private final DisclosureArchive archive;
@@ -49,7 +51,8 @@ final class Spending {
 
   private final Map<Long, RecordCount> byAccount = new HashMap<>();
   private final Map<SharedDay, RecordCount> byDay = new HashMap<>();
-  private final Map<Long, RecordCount> byNight = new HashMap<>();
+  private final Map<AllRuns, RecordCount> ofAllRuns = new HashMap<>();
+  private final Map<Night, RecordCount> byNight = new HashMap<>();
   private @Nullable RecordCount month;
   private long nextBatch;
 
@@ -76,6 +79,7 @@ final class Spending {
     month = null;
     byAccount.clear();
     byDay.clear();
+    ofAllRuns.clear();
     byNight.clear();
   }
 
@@ -153,18 +157,20 @@ final class Spending {
     return new Used(month.advance(archive, now), lost(within, RunSpending::getRecords).sum());
   }
 
-  /** By all runs, but by the schedule's nights only since a time. */
-  Used inDay(long now, long nightsSince) {
+  /** By all runs, but by the schedule's other nights only since a time. */
+  Used inDay(long now, Night own, long nightsSince) {
     Span day = new Span(Span.DAY, now);
     RecordCount logged =
-        byNight.computeIfAbsent(
-            nightsSince,
+        ofAllRuns.computeIfAbsent(
+            new AllRuns(own, nightsSince),
             _ ->
                 new RecordCount(
                     Span.DAY,
                     firstBatch(run -> day.holds(run.getAt())),
                     batch ->
-                        batch.getScheduledNight() && batch.getBankTime() <= nightsSince
+                        batch.getScheduledNight()
+                                && batch.getBankTime() <= nightsSince
+                                && !own.has(batch.getRun())
                             ? Share.NONE
                             : Share.ALL));
     return new Used(
@@ -204,18 +210,36 @@ final class Spending {
                         batch.getSource() == Source.CAP
                             ? day.share(batch.getRun(), batch.getAccount(), Span.timeOf(batch))
                             : Share.NONE));
-    Predicate<RunSpending> whole = run -> ofRun.apply(run) == Share.ALL;
-    long byAccounts =
-        lost(whole, RunSpending::getAccount)
-            .distinct()
-            .map(
-                account ->
-                    lostDistinct(
-                        whole.and(run -> run.getAccount() == account), RunSpending::getInAccount))
-            .sum();
     return new Used(
         logged.advance(archive, now),
-        byAccounts + lost(run -> ofRun.apply(run) == Share.NEW, RunSpending::getNewRecords).sum());
+        lostOnAccounts(run -> ofRun.apply(run) == Share.ALL)
+            + lost(run -> ofRun.apply(run) == Share.NEW, RunSpending::getNewRecords).sum());
+  }
+
+  Used in(Night night, long now) {
+    Predicate<RunSpending> its = run -> night.has(run.getRun());
+    RecordCount logged =
+        byNight.computeIfAbsent(
+            night,
+            _ ->
+                new RecordCount(
+                    Span.EVER,
+                    firstBatch(its),
+                    batch -> night.has(batch.getRun()) ? Share.ALL : Share.NONE));
+    return new Used(
+        logged.advance(archive, now),
+        lostOnAccounts(its.and(RunSpending::hasAccount))
+            + lost(its.and(run -> !run.hasAccount()), RunSpending::getRecords).sum());
+  }
+
+  private long lostOnAccounts(Predicate<RunSpending> runs) {
+    return lost(runs, RunSpending::getAccount)
+        .distinct()
+        .map(
+            account ->
+                lostDistinct(
+                    runs.and(run -> run.getAccount() == account), RunSpending::getInAccount))
+        .sum();
   }
 
   /** When the other accounts' records will have left a day's count, or 0 if none is in it. */

@@ -103,6 +103,11 @@ public final class Bank implements Machines {
     return catalog.head().getPosition();
   }
 
+  /** See {@link Catalog#lastPositionIn}. */
+  public long lastPositionIn(long life) {
+    return catalog.lastPositionIn(life);
+  }
+
   /** Adds what to run, without blocking, whenever this member's position changes. */
   public void onMove(Runnable listener) {
     catalog.onMove(listener);

@@ -56,6 +56,7 @@ public final class Catalog implements StateMachine {
   private CatalogHead head = CatalogHead.getDefaultInstance();
   private final PieceTable partitions = new PieceTable();
   private final LoadBook loads = new LoadBook();
+  private final PastLives lives = new PastLives();
 
   private final List<Runnable> moveListeners = new CopyOnWriteArrayList<>();
 
@@ -143,6 +144,7 @@ public final class Catalog implements StateMachine {
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     boolean moves = next.getPosition() != head.getPosition();
+    lives.note(head, next);
     head = next.build();
     if (moves) {
       moveListeners.forEach(Runnable::run);
@@ -286,6 +288,11 @@ public final class Catalog implements StateMachine {
    */
   public static long life(CatalogHeadOrBuilder head) {
     return head.getHistory() ^ head.getMemberStart();
+  }
+
+  /** The last position that the catalog had in this life, or 0 if it doesn't know the life. */
+  synchronized long lastPositionIn(long life) {
+    return life == life(head) ? head.getPosition() : lives.end(life);
   }
 
   /** The first position whose load can be undone. */
@@ -609,6 +616,7 @@ public final class Catalog implements StateMachine {
         SavedCatalog.newBuilder()
             .setFormat(FORMAT)
             .setHead(head)
+            .addAllPastLives(lives.all())
             .addAllPartitions(partitions.all());
     loads.save(saved);
     return saved.build().toByteString();
@@ -649,5 +657,6 @@ public final class Catalog implements StateMachine {
     head = saved.getHead();
     partitions.restore(saved.getPartitionsList());
     loads.restore(saved);
+    lives.restore(saved.getPastLivesList());
   }
 }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each night has one cap, whenever it is used. Unless a test says so, the bank has no allowance
@@ -511,5 +512,51 @@ class NightsTest {
     bank.schedule();
     assertEquals(CAP, after(0, "schedule", day(0), CAP));
     assertEquals(CAP, after(3, "schedule", day(1), CAP));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, operator", "13, operator", "13, b", "25, operator"})
+  void aMakeUpOnTheAllowanceCountsItsOwnNight(int hours, String askedBy) {
+    bank.set("{'allowance': 50}");
+    bank.schedule();
+    assertEquals(90, after(0, "schedule", day(0), 90));
+    assertEquals(10, after(hours, askedBy, day(0), CAP));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 25})
+  void aNightThatCameTooSoonHasOneCapInTwoAccounts(int hours) {
+    bank.schedule();
+    assertEquals(10, after(0, "schedule", day(0), 10));
+    assertEquals(90, after(4, "schedule", day(1), CAP));
+    assertEquals(10, after(hours, "operator", day(1), CAP));
+  }
+
+  @Test
+  void aNightCountsWhatItsLostLogHadLetOut() {
+    bank.set("{'allowance': 50}");
+    bank.schedule();
+    ByteString empty = bank.machine.save();
+    assertEquals(90, after(0, "schedule", day(0), 90));
+    bank.putBack(empty);
+    assertEquals(10, after(25, "operator", day(0), CAP));
+  }
+
+  @Test
+  void aMakeUpCountsItsOwnNightsPoints() {
+    bank.schedule();
+    bank.set("{'points': 100}");
+    assertTrue(answers("schedule", 50, 70));
+    bank.pass(Duration.ofHours(13));
+    assertFalse(answers("operator", 51, 31));
+    assertTrue(answers("operator", 51, 30));
+  }
+
+  @Test
+  void aMembersListWithoutOwnListsMakesNoNightUp() {
+    bank.schedule();
+    assertEquals(0, after(0, "schedule", day(0).setPerBank(100), 0));
+    assertEquals(0, after(1, "b", day(0), 10));
+    assertEquals(CAP, after(1, "operator", day(0).setPerBank(100), CAP));
   }
 }

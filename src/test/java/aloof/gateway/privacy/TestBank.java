@@ -171,7 +171,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
       settings.addNightRuns(id);
       run.setNight(night).setScheduledNight(true);
     } else {
-      Nights.stamp(run, run.getQuestion(), settings.build(), history);
+      Nights.stamp(run, run.getQuestion(), settings.build(), history, Ledger.FORMAT);
     }
     privacy.hearClock(run.getRequestedAt());
     history.change(run.setRoutine(history.isRoutine(run.build())));

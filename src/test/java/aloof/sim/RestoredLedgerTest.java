@@ -1,0 +1,129 @@
+package aloof.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.ChangeSettings;
+import aloof.proto.LoadReceipt;
+import aloof.proto.Question;
+import aloof.sim.World.Site;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The runbook "Restoring the ledger", when a bank has gone back too. */
+class RestoredLedgerTest {
+  private final Line line = new Line(1, Question.Method.LADDER);
+  private final Site bank = line.bank();
+  private final Disasters disasters = new Disasters(line.trial, bank);
+  private final CopyKeeper keeper = new CopyKeeper(line.trial, bank, disasters);
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aLoadFromAfterThePutBackVouchesForNothing(boolean restartsAgain, boolean unnoted) {
+    SiteImage image = disasters.takeImage();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    LoadReceipt lost = storeOutlier();
+    assertEquals("", disasters.confirm(bank, lost, false));
+    if (unnoted) {
+      bank.group.hideRestarts();
+    }
+    putBackUnseen(image);
+    LoadReceipt later = storeOutlier();
+    if (restartsAgain) {
+      bank.hosts.forEach(Host::kill);
+      Disasters.started(bank);
+    }
+    restore(backup);
+
+    assertEquals("", disasters.confirm(bank, later, false));
+    assertTrue(keeper.vouch(later).contains("shows nothing"));
+    assertTrue(keeper.vouch(lost).contains("has lost data"));
+    assertTrue(isBehind());
+  }
+
+  @Test
+  void whatStepThreeRepeatsAcceptsNoNewLoss() throws IOException {
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    acceptLoss();
+    SiteImage image = disasters.takeImage();
+    assertEquals("", disasters.confirm(bank, storeOutlier(), false));
+    putBackUnseen(image);
+    restore(backup);
+    if (repeatedInStepThree().contains("accept-loss")) {
+      acceptLoss();
+    }
+
+    assertTrue(isBehind(), "Step 4 shows no loss");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBankThatHasMetTheEmptiedCoordinatorsIsBehindAfterTheirRestore(boolean resumedFirst) {
+    var _ = disasters.takeImage();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    new LostHub(line.trial, disasters).emptyCoordinators();
+    disasters.putBack(SiteImage.EMPTY, false);
+    assertEquals("", disasters.confirm(bank, storeOutlier(), false));
+    line.sim.runFor(Duration.ofSeconds(10));
+    line.trial.referee.disregard(line.world.histories.get(line.world.coordinators.getFirst().name));
+
+    disasters.cutOff(bank);
+    line.world.ledger.restore(backup);
+    line.sim.runFor(Duration.ofSeconds(10));
+    if (resumedFirst) {
+      change(ChangeSettings.newBuilder().setResume(true));
+    }
+    line.world.network.heal();
+    line.sim.runFor(Duration.ofMinutes(1));
+    assertTrue(isBehind());
+    acceptLoss();
+    assertTrue(line.list().startsWith("101:"));
+  }
+
+  private static String repeatedInStepThree() throws IOException {
+    String step =
+        Files.readAllLines(Path.of("docs/backup.md")).stream()
+            .dropWhile(text -> !text.equals("## Restoring the ledger"))
+            .filter(text -> text.startsWith("3. Repeat "))
+            .findFirst()
+            .orElseThrow();
+    return step.substring(0, step.indexOf("since the backup"));
+  }
+
+  private LoadReceipt storeOutlier() {
+    line.perform(line::loadOutlier);
+    return line.obtain(line.loader()::newestReceipt);
+  }
+
+  private void putBackUnseen(SiteImage image) {
+    disasters.cutOff(bank);
+    image.putBack(bank, bank.hosts, line.trial.referee.books(bank));
+    Disasters.started(bank);
+    line.sim.runFor(Duration.ofSeconds(10));
+  }
+
+  private void restore(SimRaft.Saved backup) {
+    line.world.ledger.restore(backup);
+    line.sim.runFor(Duration.ofSeconds(10));
+    line.world.network.heal();
+    line.sim.runFor(Duration.ofMinutes(1));
+  }
+
+  private void acceptLoss() {
+    change(ChangeSettings.newBuilder().setAcceptLoss(bank.name));
+  }
+
+  private void change(ChangeSettings.Builder word) {
+    line.perform(() -> line.trial.analyst.membership.commit(word));
+  }
+
+  private boolean isBehind() {
+    return line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind(bank.name);
+  }
+}
