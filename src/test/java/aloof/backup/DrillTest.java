@@ -34,6 +34,7 @@ class DrillTest {
   private static final String BANK = "bank-01";
   private static final String NODE = "bank-01-node-01";
   private static final Object[] SMALL = {"--top", 1, "--neighbors", 2};
+  private static final Object[] AGREED = {"--top", 1, "--neighbors", 1};
 
   @TempDir Path dir;
   private TestCluster production;
@@ -64,9 +65,9 @@ class DrillTest {
   @Test
   void aDrillListsAndLoadsWithNothingButTheBanksBackup() throws IOException {
     assertProductionIsWhole();
-    // Uses the night's account, and adds a record that has never left.
-    production.run("run").ok();
-    new Line(production).put(0, 0, id -> id, 0);
+    // Uses the night's account.
+    production.run("policy", "--bank", BANK, "--agree", "top=1,neighbors=1").ok();
+    new Line(production).run(AGREED);
     // The drill's own key has this name too.
     production.run("revoke", "--bank", BANK, "--name", BANK + "-auditor").ok();
     production.run("backup", "--bank", BANK, "--to", backup).ok();
@@ -82,11 +83,12 @@ class DrillTest {
       for (String site : List.of("", BANK)) {
         assertNotEquals(production.folder().copy(site), drill.folder().copy(site));
       }
-      drill.run("policy", "--bank", BANK, "--allowance", 0).ok();
-      assertEquals("committed", drill.run("run", "--json").ok().json().path("status").asString());
       assertEquals("10:11", Line.head(drill.run("results", "--run", 1, "--json").ok().json(), 1));
       assertNotEquals(0, drill.run("run", "--snapshot", 1, "--top", 1, "--neighbors", 2).exit());
       assertEquals("10:15", Line.head(new Line(drill).run(SMALL), 1));
+      drill.run("policy", "--bank", BANK, "--allowance", 0).ok();
+      new Line(drill).put(0, 0, id -> id, 99);
+      assertEquals("99:89", Line.head(new Line(drill).run(AGREED), 1));
       drill.run("cap", "--bank", BANK, 77).ok();
       deleteWith(folder).ok();
       drill.run("revoke", "--bank", BANK, "--name", NODE).ok();
