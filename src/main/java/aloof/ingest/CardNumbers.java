@@ -8,9 +8,6 @@ import aloof.model.Refusal;
  * and one ends in a zero, so only a share that chance can't explain refuses a load.
  */
 final class CardNumbers {
-  /** So many of a block's ids are looked at. */
-  static final int SAMPLE = 256;
-
   private static final double CHANCE = 0.1;
   private static final double LEAST_SHARE = 0.25;
   private static final double MOST_DOUBT = 2e-6;

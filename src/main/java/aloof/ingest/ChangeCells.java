@@ -8,6 +8,7 @@ import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.VersionCells;
 import aloof.storage.piece.Operation;
 import aloof.storage.piece.Version;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class ChangeCells {
   }
 
   void readVersion(int row, int into) {
-    versions[into] = VersionCells.read(versionCells.get(row), spelling);
+    versions[into] = VersionCells.read(columns.asVersion().apply(versionCells.get(row)), spelling);
   }
 
   Operation readOperation(int row, int into) {
@@ -59,9 +60,20 @@ final class ChangeCells {
   List<String> texts(int row) {
     return columns.own().stream()
         .filter(column -> column != columns.update())
-        .map(column -> column == columns.version() ? versionCells : opCells)
-        .map(cells -> Objects.toString(cells.get(row), ""))
+        .map(
+            column ->
+                column == columns.version()
+                    ? versionText(row)
+                    : Objects.toString(opCells.get(row), ""))
         .toList();
+  }
+
+  /** With an exponent, an exact float would be taken for a rounded one. */
+  String versionText(int row) {
+    Object cell = versionCells.get(row);
+    return cell instanceof Double real && Math.abs(real) < 0x1p53
+        ? BigDecimal.valueOf(real).toPlainString()
+        : Objects.toString(cell, "");
   }
 
   ChangeColumns columns() {

@@ -7,19 +7,23 @@ import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import aloof.storage.piece.Operation;
 import aloof.storage.piece.Version;
+import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table has its rows' versions and operations.
  *
+ * @param asVersion reads a version that is also the event time by the time's format
  * @param op a column, or {@link ColumnMap#NONE}
  * @param update Snowflake's column that marks the rows of updates, or {@link ColumnMap#NONE}
  * @param own those of the three that serve as nothing else, such as the event time
  */
 record ChangeColumns(
     int version,
+    UnaryOperator<@Nullable Object> asVersion,
     int op,
     int update,
     Operations.Reader operation,
@@ -41,6 +45,7 @@ record ChangeColumns(
       Table table,
       Versioning given,
       ColumnMap layout,
+      @Nullable String timeColumn,
       EventTimes times,
       boolean delete,
       Filter filter) {
@@ -51,6 +56,9 @@ record ChangeColumns(
     String opName = given.operations();
     int op = opName == null ? ColumnMap.NONE : ColumnMap.require(table, opName, "--op-column");
     int update = opName == null ? ColumnMap.NONE : Operations.updateColumn(table, opName);
+    // Not by the layout, which has no time if only ids and versions are read.
+    boolean isTime =
+        timeColumn != null && ColumnMap.require(table, timeColumn, "--time-column") == version;
     Operation usual = delete ? Operation.DELETE : Operation.STORE;
     List<Integer> own =
         Stream.of(version, op, update)
@@ -59,6 +67,7 @@ record ChangeColumns(
             .toList();
     return new ChangeColumns(
         version,
+        isTime ? times::asVersion : cell -> cell,
         op,
         update,
         opName == null ? (_, _) -> usual : Operations.reader(opName, given.versionColumn(), times),
@@ -67,8 +76,8 @@ record ChangeColumns(
   }
 
   /** Read as plain rows, a source's deletions would be stored, or its inserts deleted. */
-  static void refuseUndeclared(Table table, List<String> ignored) {
-    for (String column : ignored) {
+  static void refuseUndeclared(Table table) {
+    for (String column : Lists.transform(table.columns(), Table.Column::name)) {
       if (Operations.isWellKnown(column)) {
         throw new Refusal(
             "%1$s has the column '%2$s', which marks deletions among changes. Ingest it with --op-column %2$s and --version-column, or give --op-column none if that column means something else."

@@ -27,7 +27,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -261,8 +260,7 @@ final class Decoder {
       if (doubtsId) {
         columnWarnings.addDoubtedId(block.place(row));
       }
-      return changes == null
-          || changes.wants(good, plan.textIds() ? IdKeys.of(textIds[good]) : ids[good]);
+      return changes == null || changes.wants(good, key());
     } catch (BadCell bad) {
       String subject = item > 0 ? "item " + item + " " : "the value ";
       String name = plan.columns().get(column).name();
@@ -280,9 +278,18 @@ final class Decoder {
       ids[good] = 0;
       textIds[good] = new byte[0];
     }
+    if (kind == Operation.REJECTED) {
+      // A feed that wants this row must know that it has come.
+      var _ = changes.wants(good, key());
+    }
     changes.mark(good, kind);
     Arrays.fill(tile, at, at + width, 0);
     return true;
+  }
+
+  /** Of the id that was just read. */
+  private long key() {
+    return plan.textIds() ? IdKeys.of(textIds[good]) : ids[good];
   }
 
   private void readId(int row) {
@@ -418,15 +425,13 @@ final class Decoder {
   }
 
   private CardNumbers cardNumbers() {
-    var sample = new CardNumbers();
-    // One row of each stretch, since a sorted file has its kinds of id apart.
-    int stretches = Math.min(good, CardNumbers.SAMPLE);
-    var dice = new SplittableRandom(good);
-    for (long s = 0; s < stretches; s++) {
-      int row = (int) dice.nextLong(s * good / stretches, (s + 1) * good / stretches);
-      sample.add(plan.textIds() ? new String(textIds[row], UTF_8) : Long.toString(ids[row]));
+    var counted = new CardNumbers();
+    // A pseudonym hides its id, and a deletion stores none.
+    int rows = plan.pseudonyms().areOn() || width == 0 ? 0 : good;
+    for (int row = 0; row < rows; row++) {
+      counted.add(plan.textIds() ? new String(textIds[row], UTF_8) : Long.toString(ids[row]));
     }
-    return sample;
+    return counted;
   }
 
   private Batch batch() {
@@ -450,7 +455,8 @@ final class Decoder {
     String refusedId = storedId != null || id instanceof String ? "" : text(id);
     texts.add(storedId != null ? storedId : id instanceof String spelled ? spelled : "");
     for (int f = 0; f < featureCells.length; f++) {
-      texts.add(featureText(featureCells[f].get(row), spelling(plan.layout().features().get(f))));
+      int own = plan.layout().features().get(f);
+      texts.add(unlessVersion(own, row, featureText(featureCells[f].get(row), spelling(own))));
     }
     boolean fits = true;
     if (listCells != null) {
@@ -468,7 +474,10 @@ final class Decoder {
     if (timeCells != null) {
       // An empty time loads too, so a rounded one is marked instead.
       Object time = timeCells.get(row);
-      texts.add(time instanceof Float ? "rounded " + time : timeText(time));
+      texts.add(
+          time instanceof Float
+              ? "rounded " + time
+              : unlessVersion(plan.layout().time(), row, timeText(time)));
     }
     if (changes != null) {
       texts.addAll(changes.texts(row));
@@ -477,6 +486,13 @@ final class Decoder {
         ? new Reject(block.place(row), columnName, reason, refusedId, texts)
         : new Reject(
             block.place(row), columnName, reason, refusedId + String.join(",", texts), List.of());
+  }
+
+  /** A version stays as it came, since a zone or a rounding would reorder its id's rows. */
+  private String unlessVersion(int own, int row, String respelled) {
+    return changes != null && changes.columns().version() == own
+        ? changes.versionText(row)
+        : respelled;
   }
 
   /**

@@ -118,7 +118,10 @@ final class FeedReading implements VersionedLoad.Hearer {
       survey = new Survey(pairs, highest, overlap, folder);
       survey.run();
     }
-    fetch(survey, sink);
+    if (!fetch(survey, sink)) {
+      throw new Unavailable(
+          "The query's rows changed while they were being read; repeat the load.");
+    }
     unfetched = rows + survey.rejected - scan.accepted() - scan.rejected();
     finish();
     return survey.passed.note();
@@ -231,24 +234,22 @@ final class FeedReading implements VersionedLoad.Hearer {
     }
   }
 
-  private void fetch(Survey survey, Consumer<Batch> sink) {
+  /** False if rows have gone since the survey. */
+  private boolean fetch(Survey survey, Consumer<Batch> sink) {
     WantedRows wanted = survey.wanted;
     if (wanted.tooMany()) {
       table.whole();
       scan.read(table, sink);
-      return;
+      return scan.accepted() + scan.rejected() >= rows + survey.rejected;
     }
     List<Range<Version>> versions = wanted.finish();
     // Nobody knows a bad row's version, so all that was surveyed is then read again.
-    if (survey.rejected == 0) {
+    if (survey.rejected == 0 && (versions.isEmpty() || !scan.needsOtherRows(table))) {
       table.where(() -> mark.within(versions));
     }
     scan.only(wanted);
     scan.read(table, sink);
-    if (!wanted.allFetched() && scan.rejected() == 0) {
-      throw new Unavailable(
-          "The query's rows changed while they were being read; repeat the load.");
-    }
+    return wanted.allFetched();
   }
 
   private void finish() {
@@ -304,6 +305,7 @@ final class FeedReading implements VersionedLoad.Hearer {
         WatermarkNote.newBuilder()
             .setKind(mark.kind())
             .setRejected(scan.rejected())
+            .addAllRejects(scan.rejectSample().hashes())
             .setHighest(newest.value().toPlainString());
     if (!surveyed) {
       after.setRepeatsIds(heard != rows);

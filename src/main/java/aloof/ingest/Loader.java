@@ -64,8 +64,8 @@ public final class Loader {
       return (_, _) -> {};
     }
 
-    /** How many of its rows an earlier load has set aside. */
-    default long rejectedBefore() {
+    /** How many of these rows the last load has set aside too. */
+    default long rejectedBefore(RejectSample now) {
       return 0;
     }
   }
@@ -394,6 +394,11 @@ public final class Loader {
       if (!options.delete()) {
         scan.beforeList(() -> checkListOrder(schema, options, notes));
       }
+      Profile history = history(schema, columns);
+      UnitCheck units = units(schema, history);
+      if (!options.delete() && !options.accepted().drift()) {
+        scan.afterTable(units::addFile);
+      }
       source.read(scan, rows).forEach(notes);
       scan.hiding().ifPresent(cause -> judgeHiding(cause, job));
       List<String> warnings = new ArrayList<>(judgeRejects(scan, job));
@@ -409,16 +414,18 @@ public final class Loader {
         warnings.add(
             "The bank's records have event times, and this load names no time column. Its rows will be in no window and never expire.");
       }
-      Profile history = history(schema, columns);
       if (job.rules() == null && !options.accepted().drift()) {
-        units(schema, history).check(scan.profile());
+        units.check(scan.profile());
       }
+      units.checkFiles(scan.profile());
       warnings.addAll(scan.warnings(history));
       if (options.strict() && !warnings.isEmpty()) {
         throw new Refusal("Refused under --strict: " + warnings.getFirst());
       }
-      history.add(scan.profile());
-      notes.accept(profileNote(schema, columns), history.toMessage().toByteString());
+      // Other loads may have committed while this one was read.
+      Profile after = history(schema, columns);
+      after.addLoad(scan.profile());
+      notes.accept(profileNote(schema, columns), after.toMessage().toByteString());
       if (options.accepted().stripping() || scan.accepted() == 0) {
         return new Checked(scan, source, warnings);
       }
@@ -463,7 +470,8 @@ public final class Loader {
   }
 
   private UnitCheck units(Schema schema, Profile history) {
-    return new UnitCheck(schema, history, () -> bank.records(OptionalLong.empty()).sizes());
+    return new UnitCheck(
+        schema, history, names -> bank.records(OptionalLong.empty()).sizes(names), listener);
   }
 
   private VersionedLoad.Hearer hearer(
@@ -493,7 +501,10 @@ public final class Loader {
     List<String> ofAll =
         judgeRejects(scan.accepted() + source.passedOver(), scan.rejected(), job.options());
     return ofAll.isEmpty()
-        ? judgeRejects(scan.accepted(), scan.rejected() - source.rejectedBefore(), job.options())
+        ? judgeRejects(
+            scan.accepted(),
+            scan.rejected() - source.rejectedBefore(scan.rejectSample()),
+            job.options())
         : ofAll;
   }
 

@@ -3,6 +3,7 @@ package aloof.ingest;
 import aloof.model.Schema;
 import aloof.proto.FeatureProfile;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Floats;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,12 +25,19 @@ final class Profile {
   private final long[] exponents;
   private final long[] empties;
 
+  /** Of a bank's history: the extremes of a single load's mean exponent. */
+  private final float[] lowest;
+
+  private final float[] highest;
+
   Profile(int features) {
     means = new double[features];
     squares = new double[features];
     nonzeros = new long[features];
     exponents = new long[features];
     empties = new long[features];
+    lowest = new float[features];
+    highest = new float[features];
   }
 
   Profile(FeatureProfile stored) {
@@ -39,6 +47,13 @@ final class Profile {
     nonzeros = Longs.toArray(stored.getNonzerosList());
     exponents = Longs.toArray(stored.getExponentsList());
     empties = Arrays.copyOf(Longs.toArray(stored.getEmptiesList()), means.length);
+    lowest = new float[means.length];
+    highest = new float[means.length];
+    for (int f = 0; f < means.length; f++) {
+      boolean known = f < stored.getLowestCount();
+      lowest[f] = known ? stored.getLowest(f) : (float) meanExponent(f);
+      highest[f] = known ? stored.getHighest(f) : (float) meanExponent(f);
+    }
   }
 
   FeatureProfile toMessage() {
@@ -49,6 +64,8 @@ final class Profile {
         .addAllNonzeros(Longs.asList(nonzeros))
         .addAllExponents(Longs.asList(exponents))
         .addAllEmpties(Longs.asList(empties))
+        .addAllLowest(Floats.asList(lowest))
+        .addAllHighest(Floats.asList(highest))
         .build();
   }
 
@@ -106,6 +123,22 @@ final class Profile {
     rows += other.rows;
   }
 
+  void addLoad(Profile load) {
+    for (int f = 0; f < means.length; f++) {
+      if (load.nonzeros[f] > 0) {
+        float exponent = (float) load.meanExponent(f);
+        lowest[f] = nonzeros[f] == 0 ? exponent : Math.min(lowest[f], exponent);
+        highest[f] = nonzeros[f] == 0 ? exponent : Math.max(highest[f], exponent);
+      }
+    }
+    add(load);
+  }
+
+  /** The largest factor between this size and that of any one load. */
+  double farthestLoad(int f, double size) {
+    return Math.max(size / Math.pow(2, lowest[f]), Math.pow(2, highest[f]) / size);
+  }
+
   private void merge(int f, long count, double mean, double squared) {
     double share = count / (double) Math.max(1, present(f) + count);
     double gap = mean - means[f];
@@ -124,6 +157,11 @@ final class Profile {
   /** About the geometric mean of the values other than zero. */
   double size(int f) {
     return Math.pow(2, meanExponent(f));
+  }
+
+  /** The deviation, counted for each value other than zero, so that rare values keep theirs. */
+  double spread(int f) {
+    return Math.sqrt(squares[f] / Math.max(1, nonzeros[f]));
   }
 
   double deviation(int f) {

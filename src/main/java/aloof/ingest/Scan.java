@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +56,12 @@ final class Scan implements AutoCloseable {
   private final Profile transformed;
   private List<String> optional = List.of();
   private Runnable beforeList = () -> {};
+  private BiConsumer<String, Profile> afterTable = (_, _) -> {};
   private ChangeColumns.Filter filter = ChangeColumns.Filter.ALL;
   private Optional<String> hiding = Optional.empty();
   private boolean lenient;
   private long accepted;
-  private long rejected;
+  private final RejectSample rejected = new RejectSample();
 
   /** Without a {@code rejectsFile}, the first bad row is a {@link Refusal}. */
   Scan(
@@ -158,6 +160,11 @@ final class Scan implements AutoCloseable {
     beforeList = step;
   }
 
+  /** Has this told of each table's name and good rows. */
+  void afterTable(BiConsumer<String, Profile> step) {
+    afterTable = step;
+  }
+
   void read(InputFiles input, Consumer<Batch> sink) {
     var expected = new Expected(options, schema.textIds(), features, attributes);
     for (Path file : input.files()) {
@@ -201,33 +208,40 @@ final class Scan implements AutoCloseable {
         .toString();
   }
 
-  /** Those that it would read. Empty if other rows may decide a row's decimal mark. */
+  /** Whether other rows may decide a row's decimal mark. */
+  boolean needsOtherRows(SqlTable table) {
+    return options.spelling() == null && layout(table).features().stream().anyMatch(table::isText);
+  }
+
+  /** Those that it would read. Empty if it {@link #needsOtherRows}. */
   Optional<SortedSet<Integer>> selfContainedColumns(SqlTable table) {
     ColumnMap layout = layout(table);
-    if (options.spelling() == null && layout.features().stream().anyMatch(table::isText)) {
+    if (needsOtherRows(table)) {
       return Optional.empty();
     }
     SortedSet<Integer> columns = layout.wanted();
-    ChangeColumns changes = ChangeColumns.of(table, versioning, layout, times, delete, filter);
+    ChangeColumns changes =
+        ChangeColumns.of(table, versioning, layout, options.timeColumn(), times, delete, filter);
     columns.addAll(changes == null ? List.of() : changes.own());
     return Optional.of(columns);
   }
 
   private void requireDeclaredRows() {
     Long declared = options.declared().rows();
-    if (filter.equals(ChangeColumns.Filter.ALL) && !expects(accepted + rejected)) {
+    if (filter.equals(ChangeColumns.Filter.ALL) && !expects(accepted + rejected())) {
       throw new Refusal(
           String.format(
               Locale.ROOT,
               "The number of rows is %,d, where --expect-rows says %,d.",
-              accepted + rejected,
+              accepted + rejected(),
               declared));
     }
   }
 
   private void readPart(Table table, Consumer<Batch> sink) {
     ColumnMap layout = layout(table);
-    ChangeColumns changes = ChangeColumns.of(table, versioning, layout, times, delete, filter);
+    ChangeColumns changes =
+        ChangeColumns.of(table, versioning, layout, options.timeColumn(), times, delete, filter);
     SortedSet<Integer> wanted = layout.wanted();
     if (layout.list() != ColumnMap.NONE) {
       beforeList.run();
@@ -251,6 +265,7 @@ final class Scan implements AutoCloseable {
             times,
             changes);
     var seen = new ColumnWarnings();
+    var own = new Profile(features.size());
     var marks = new DecimalMarks(table, layout.numeric(schema.textIds()), options.spelling());
     Parallel.map(
             table.read(wanted).map(block -> Map.entry(block, marks.of(block))),
@@ -260,10 +275,12 @@ final class Scan implements AutoCloseable {
               take(table.name(), decoded, sink);
               decoded.columnWarnings().refuseOddId(table.name());
               seen.add(decoded.columnWarnings());
+              own.add(decoded.profile());
             });
     marks.requireProven();
     idWarnings.addAll(seen.judgeIds(table.name()));
     columnWarnings.add(seen);
+    afterTable.accept(table.name(), own);
     if (seen.sawInstants() && !options.zone().equals(ZoneOffset.UTC)) {
       note("--time-zone is not used for times whose type fixes their zone");
     }
@@ -293,9 +310,7 @@ final class Scan implements AutoCloseable {
     List<String> ignored = new ArrayList<>(layout.ignored(table));
     alsoRead.forEach(column -> ignored.remove(table.columns().get(column).name()));
     if (versioning.opColumn() == null) {
-      List<String> known = Lists.transform(schema.names(), ColumnMap::key);
-      ChangeColumns.refuseUndeclared(
-          table, ignored.stream().filter(name -> !known.contains(ColumnMap.key(name))).toList());
+      ChangeColumns.refuseUndeclared(table);
     }
     if (!ignored.isEmpty() && !features.isEmpty()) {
       note("ignoring the column" + (ignored.size() > 1 ? "s " : " ") + ColumnMap.names(ignored));
@@ -321,7 +336,8 @@ final class Scan implements AutoCloseable {
       if (rejects != null) {
         rejects.add(source, reject);
       }
-      rejected++;
+      rejected.add(
+          reject.cells().isEmpty() ? reject.text() : reject.text() + reject.cells().getFirst());
     }
     cardNumbers.add(decoded.cardNumbers());
     if (refusesCardNumbers) {
@@ -349,6 +365,10 @@ final class Scan implements AutoCloseable {
   }
 
   long rejected() {
+    return rejected.rows();
+  }
+
+  RejectSample rejectSample() {
     return rejected;
   }
 

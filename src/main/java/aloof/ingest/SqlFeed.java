@@ -106,8 +106,12 @@ final class SqlFeed implements Loader.Source {
   }
 
   @Override
-  public long rejectedBefore() {
-    return parse(last).getRejected();
+  public long rejectedBefore(RejectSample now) {
+    WatermarkNote note = parse(last);
+    // A note from before 0.6.0 has only their number.
+    return note.getRejectsCount() == 0
+        ? note.getRejected()
+        : Math.min(note.getRejected(), now.among(note.getRejectsList()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package aloof.ingest;
 
+import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.storage.load.Offer;
@@ -7,12 +9,15 @@ import aloof.storage.load.Ruling;
 import aloof.storage.load.ValueSizes;
 import aloof.storage.load.VersionedLoad;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Range;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Refuses rows with a feature in other units than the bank's stored records have. A unit moves the
@@ -27,27 +32,97 @@ final class UnitCheck {
   private static final double SAMPLING_ERROR = 1.5;
   private static final int TILE_ROWS = 256;
 
+  /** A file is no part of the usual range if that has this many times too few such values. */
+  private static final double SCARCITY = 8;
+
+  private static final int ENOUGH_EXPECTED = 20;
+
+  /** One feature of a load or a file, which may be in another unit. */
+  private record Suspect(String where, int feature, long nonzeros, double size, double spread) {}
+
   private final Schema schema;
   private final Profile history;
-  private final Supplier<ValueSizes> stored;
+  private final Function<List<String>, ValueSizes> stored;
+  private final Supplier<ValueSizes> smallSample;
+  private final Listener listener;
+  private final List<Suspect> inFiles = new ArrayList<>();
+  private int files;
 
   /**
-   * @param history of all that the bank has ever loaded. It only decides whether {@code stored} is
-   *     asked, so that an ordinary load calls no node
+   * @param history of all the bank's loads, any of which may be all that is left. It only decides
+   *     whether {@code stored} is asked, so that an ordinary load calls no node
+   * @param stored as {@link aloof.storage.load.StoredRecords#sizes}
    */
-  UnitCheck(Schema schema, Profile history, Supplier<ValueSizes> stored) {
+  UnitCheck(
+      Schema schema,
+      Profile history,
+      Function<List<String>, ValueSizes> stored,
+      Listener listener) {
     this.schema = schema;
     this.history = history;
-    this.stored = Suppliers.memoize(stored::get);
+    this.stored = stored;
+    this.listener = listener;
+    smallSample = Suppliers.memoize(() -> stored.apply(List.of()));
   }
 
   void check(Profile rows) {
-    List<String> found = new ArrayList<>();
-    for (int f = 0; f < schema.size(); f++) {
-      if (isSuspect(rows, f)) {
-        compare(rows, f).ifPresent(found::add);
-      }
+    refuse(suspects("", rows), (_, _) -> true);
+  }
+
+  void addFile(String name, Profile rows) {
+    files++;
+    inFiles.addAll(suspects(" in " + name, rows));
+  }
+
+  /** One wrong file hardly moves the whole load. */
+  void checkFiles(Profile load) {
+    if (files > 1) {
+      refuse(inFiles, (file, bank) -> isOutOfRange(file, load, bank));
     }
+  }
+
+  /**
+   * If a load is sorted or partitioned by a feature, some file rightly holds only its largest
+   * values. The stored records then have about that file's share of such values too.
+   */
+  private boolean isOutOfRange(Suspect file, Profile load, ValueSizes bank) {
+    String name = name(file);
+    int exponent = Math.getExponent(file.size());
+    Range<Integer> asFar =
+        file.size() > bank.size(name) ? Range.atLeast(exponent) : Range.atMost(exponent + 1);
+    double expected =
+        bank.nonzeros(name) * (double) file.nonzeros() / load.nonzeros(file.feature());
+    return expected >= ENOUGH_EXPECTED && SCARCITY * bank.nonzeros(name, asFar) < expected;
+  }
+
+  private List<Suspect> suspects(String where, Profile rows) {
+    return IntStream.range(0, schema.size())
+        .filter(f -> rows.nonzeros(f) >= ENOUGH_VALUES && rows.spread(f) > 0)
+        .filter(
+            f ->
+                history.nonzeros(f) < ENOUGH_VALUES
+                    || history.farthestLoad(f, rows.size(f)) > SUSPECT_FACTOR)
+        .mapToObj(f -> new Suspect(where, f, rows.nonzeros(f), rows.size(f), rows.spread(f)))
+        .toList();
+  }
+
+  private void refuse(List<Suspect> suspects, BiPredicate<Suspect, ValueSizes> confirmed) {
+    List<Suspect> left =
+        suspects.stream()
+            .filter(
+                each -> isRare(name(each), smallSample.get()) || hasMoved(each, smallSample.get()))
+            .toList();
+    if (left.isEmpty()) {
+      return;
+    }
+    ValueSizes bank = lookCloser(left.stream().map(this::name).distinct().toList());
+    List<String> found =
+        left.stream()
+            .filter(
+                each ->
+                    !isRare(name(each), bank) && hasMoved(each, bank) && confirmed.test(each, bank))
+            .map(each -> describe(each, bank))
+            .toList();
     if (!found.isEmpty()) {
       throw new Refusal(
           "The values of %s than in the bank's stored records, as if in other units%s. Convert them, or give --accept-drift if they are right."
@@ -57,29 +132,44 @@ final class UnitCheck {
     }
   }
 
-  private boolean isSuspect(Profile rows, int f) {
-    return rows.nonzeros(f) >= ENOUGH_VALUES
-        && rows.deviation(f) > 0
-        && (history.nonzeros(f) < ENOUGH_VALUES
-            || factor(rows.size(f) / history.size(f)) > SUSPECT_FACTOR);
+  private ValueSizes lookCloser(List<String> names) {
+    // A sample is at least about half as large as asked, unless it has all records.
+    if (smallSample.get().records() < ValueSizes.SAMPLE / 4) {
+      return smallSample.get();
+    }
+    ValueSizes bank = stored.apply(names);
+    List<String> rare = names.stream().filter(name -> isRare(name, bank)).toList();
+    if (!rare.isEmpty() && bank.records() >= ValueSizes.sample(names.size()) / 4) {
+      listener.note(
+          "Note: a sample of the stored records has too few values to check the units of "
+              + ColumnMap.names(rare)
+              + ".");
+    }
+    return bank;
   }
 
-  private Optional<String> compare(Profile rows, int f) {
-    String name = schema.features().get(f).name();
-    ValueSizes bank = stored.get();
-    double sizes = rows.size(f) / bank.size(name);
+  private static boolean isRare(String name, ValueSizes bank) {
+    return bank.nonzeros(name) < ENOUGH_VALUES;
+  }
+
+  private boolean hasMoved(Suspect rows, ValueSizes bank) {
+    String name = name(rows);
+    double sizes = rows.size() / bank.size(name);
     // Capped, since one wild value can make a deviation anything.
     double spreads =
-        Math.min(rows.deviation(f), rows.size(f)) / Math.min(bank.spread(name), bank.size(name));
-    boolean plain =
-        bank.nonzeros(name) >= ENOUGH_VALUES
-            && factor(sizes) >= PLAIN_FACTOR
-            && factor(spreads / sizes) <= SPREAD_TOLERANCE;
-    return plain
-        ? Optional.of(
-            "'%s' are about %s times %s"
-                .formatted(name, rounded(factor(sizes)), sizes > 1 ? "larger" : "smaller"))
-        : Optional.empty();
+        Math.min(rows.spread(), rows.size()) / Math.min(bank.spread(name), bank.size(name));
+    return factor(sizes) >= PLAIN_FACTOR && factor(spreads / sizes) <= SPREAD_TOLERANCE;
+  }
+
+  private String describe(Suspect rows, ValueSizes bank) {
+    double sizes = rows.size() / bank.size(name(rows));
+    return "'%s'%s are about %s times %s"
+        .formatted(
+            name(rows), rows.where(), rounded(factor(sizes)), sizes > 1 ? "larger" : "smaller");
+  }
+
+  private String name(Suspect suspect) {
+    return schema.features().get(suspect.feature()).name();
   }
 
   private static double factor(double ratio) {

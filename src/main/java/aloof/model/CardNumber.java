@@ -16,26 +16,29 @@ public final class CardNumber {
       Pattern.compile("\\d{13,}[.,]0+|\\d[.,]\\d{11,}[eE]\\+?0?1\\d");
   private static final CharMatcher PUNCTUATION =
       CharMatcher.forPredicate(c -> !Character.isLetterOrDigit(c)).precomputed();
+  private static final CharMatcher LETTER_BUT_E =
+      CharMatcher.anyOf("abcdfghijklmnopqrstuvwxyzABCDFGHIJKLMNOPQRSTUVWXYZ").precomputed();
 
   private CardNumber() {}
 
   public static boolean couldBe(String id) {
     String digits = digits(id);
-    return SHAPE.matcher(digits).matches() && passesLuhn(digits);
+    return !digits.isEmpty() && passesLuhn(digits) && SHAPE.matcher(digits).matches();
   }
 
   /** Whether it could be one whose check digit a spreadsheet has zeroed. The rest gives that. */
   public static boolean couldBeCut(String id) {
-    return CUT.matcher(digits(id)).matches();
+    String digits = digits(id);
+    return digits.endsWith("0") && CUT.matcher(digits).matches();
   }
 
   /** Without what exports and people add: guards, quotes, separators, padding and decimals. */
   private static String digits(String id) {
-    if (id.length() < LEAST_DIGITS) {
+    if (id.length() < LEAST_DIGITS || LETTER_BUT_E.matchesAnyOf(id)) {
       return "";
     }
     String bare = PUNCTUATION.trimFrom(id);
-    return AS_FLOAT.matcher(bare).matches()
+    return PUNCTUATION.matchesAnyOf(bare) && AS_FLOAT.matcher(bare).matches()
         ? new BigDecimal(bare.replace(',', '.')).toBigInteger().toString()
         : CharMatcher.is('0').trimLeadingFrom(PUNCTUATION.removeFrom(bare));
   }

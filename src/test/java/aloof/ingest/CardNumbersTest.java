@@ -101,4 +101,14 @@ class CardNumbersTest {
     Stream<?> zeroed = LongStream.range(0, 10).mapToObj(n -> 4_111_111_111_111_100L + 10 * n);
     Scanned.assertRefused("card numbers", () -> scan(Scanned.TEXT, zeroed));
   }
+
+  @Test
+  void smallFilesDoNotOutweighALargeOne() throws IOException {
+    for (int file = 0; file < 8; file++) {
+      Files.writeString(dir.resolve(file + ".csv"), "id,a,b\n" + "7,1,2\n".repeat(250));
+    }
+    Files.writeString(
+        dir.resolve("z.csv"), "id,a,b\n" + (CARDS.getFirst() + ",1,2\n").repeat(2000));
+    Scanned.assertRefused("card numbers", () -> Scanned.of(Scanned.AB, dir));
+  }
 }

@@ -6,6 +6,7 @@ import static aloof.ingest.Scanned.options;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.model.Schema;
 import aloof.storage.piece.Batch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -191,5 +192,20 @@ class FoldersTest {
     }
     write("000001_0", "");
     assertRefused("000001_0 is empty", () -> Scanned.of(AB, dir));
+  }
+
+  @Test
+  void aColumnOfOperationsIsSeenInAFoldersNameAndAmongTheFeatures() throws IOException {
+    Path deletions = write("_change_type=delete/part-0.csv", ROW);
+    assertRefused("--op-column _change_type", () -> ingest(AB, deletions));
+    Path flagged = write("a.csv", "id,a,__deleted\n1,1,true\n");
+    assertRefused(
+        "--op-column __deleted", () -> ingest(Scanned.schema(false, "a", "__deleted"), flagged));
+  }
+
+  private static void ingest(Schema schema, Path file) {
+    try (var scan = new Scan(schema, false, LoadOptions.INGEST, _ -> {})) {
+      scan.read(new InputFiles(List.of(file)), new Scanned());
+    }
   }
 }

@@ -2,13 +2,17 @@ package aloof.ingest;
 
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.options;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.sql.Database;
+import aloof.ingest.sql.SqlSource;
+import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.server.local.Launcher;
 import aloof.storage.piece.Batch;
 import aloof.testing.Aloof;
@@ -270,5 +274,25 @@ class MariaDbTest extends ServerCases {
     } finally {
       database.execute("SET GLOBAL system_versioning_asof = DEFAULT");
     }
+  }
+
+  @Test
+  void anOldBadRowHidesNoRowsThatGoBetweenSurveyAndFetch() throws SQLException {
+    table("int");
+    database.execute("ALTER TABLE t ADD other int, ENGINE = Aria");
+    rejects = dir.resolve("rejects.csv");
+    insert("(1, 1), (2, 2), (3, 3), (4, NULL)");
+    night();
+    insert("(5, 5), (6, 6)");
+    // A survey is silent, and the fetch first names the column that it ignores.
+    Listener beforeFetch =
+        _ -> assertDoesNotThrow(() -> database.execute("DELETE FROM t WHERE id = 6"));
+    var feed = new SqlSource.Feed("mark", trustsVersions, null, false, choice);
+    var source = new SqlSource(TestDatabase.at(database.url()), query, feed);
+    var loader = new Loader(bank.client(), LoadKeys.random(), beforeFetch);
+    var options = new LoadOptions(reading, false, false, false, rejects);
+    String message =
+        assertThrows(Unavailable.class, () -> loader.query(source, dir, options)).getMessage();
+    assertTrue(message.contains("changed while"), message);
   }
 }

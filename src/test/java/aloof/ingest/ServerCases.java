@@ -17,6 +17,7 @@ import aloof.storage.replica.TestBank;
 import aloof.testing.Relay;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -201,5 +202,33 @@ abstract class ServerCases extends SettledRangeCases {
     var meant = new SqlSource(reader, sql, SqlSource.Feed.NONE, true);
     assertEquals(rows, load(meant, true, LoadKeys.given("monday")));
     assertEquals(rows, load(meant, true, LoadKeys.random()));
+  }
+
+  @Test
+  void aPollKnowsTheDecimalMarkThatOlderRowsProve() throws SQLException {
+    database.execute(
+        "DROP TABLE IF EXISTS t",
+        "CREATE TABLE t (id int, mark int, a varchar(9), b varchar(9))",
+        "INSERT INTO t VALUES (1, 1, '12,50', '0.5'), (2, 50000000, '7', '0.5')");
+    night();
+    database.execute("INSERT INTO t VALUES (3, 90000000, '1.234', '0.5')");
+    night();
+    assertEquals(List.of(1234.0, 0.5), bank.records().get(3));
+  }
+
+  @Test
+  void newRejectsDoNotPassForOldOnesThatAreGone() throws SQLException {
+    table("int");
+    rejects = dir.resolve("rejects.csv");
+    insert("SELECT g, g FROM " + series(20));
+    database.execute("UPDATE t SET a = NULL WHERE id <= 2");
+    night();
+    database.execute("UPDATE t SET id = id + 20, mark = mark + 20 WHERE id <= 2");
+    var feed = new SqlSource.Feed("mark", trustsVersions, null, false, choice);
+    var source = new SqlSource(TestDatabase.at(database.url()), query, feed);
+    var loader = new Loader(bank.client(), LoadKeys.random(), notes::add, true, _ -> {});
+    Scanned.assertRefused(
+        "not complete",
+        () -> loader.query(source, dir, new LoadOptions(reading, false, false, false, rejects)));
   }
 }

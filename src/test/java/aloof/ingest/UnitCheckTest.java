@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.storage.load.ValueSizes;
@@ -35,6 +36,12 @@ class UnitCheckTest {
     return profile;
   }
 
+  private static Profile history(Schema schema, double[] values) {
+    var history = new Profile(schema.size());
+    history.addLoad(profile(schema, values));
+    return history;
+  }
+
   /** Empty if the load is taken. */
   private static String refusal(Schema schema, double[] stored, double[] loaded) {
     var sizes = new ValueSizes();
@@ -42,7 +49,8 @@ class UnitCheckTest {
       sizes.add(schema.names(), Arrays.copyOfRange(stored, at, at + schema.size()));
     }
     try {
-      new UnitCheck(schema, profile(schema, stored), () -> sizes).check(profile(schema, loaded));
+      new UnitCheck(schema, history(schema, stored), _ -> sizes, Listener.SILENT)
+          .check(profile(schema, loaded));
       return "";
     } catch (Refusal refusal) {
       return String.valueOf(refusal.getMessage());
@@ -80,7 +88,11 @@ class UnitCheckTest {
 
   @Test
   void anOrdinaryLoadAsksNoNode() {
-    new UnitCheck(SCHEMA, profile(SCHEMA, draw(1, 1000, UnitCheckTest::euros)), () -> fail("asked"))
+    new UnitCheck(
+            SCHEMA,
+            history(SCHEMA, draw(1, 1000, UnitCheckTest::euros)),
+            _ -> fail("asked"),
+            Listener.SILENT)
         .check(profile(SCHEMA, draw(2, 500, UnitCheckTest::euros)));
   }
 

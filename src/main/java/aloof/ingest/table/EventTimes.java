@@ -38,6 +38,10 @@ public final class EventTimes {
   /** As spreadsheets and C's %g round. Java, Python and R leave out only the final zeros. */
   private static final Pattern ROUNDED = Pattern.compile(".*E\\+\\d+|\\d(\\.\\d{1,5})?e\\+\\d+");
 
+  /** Digits that sort as their times do. */
+  private static final Pattern YEAR_FIRST = Pattern.compile("[yu]+(MMdd|DDD)H*m*s*(\\.?S+)?");
+
+  private final boolean ordersVersions;
   private final ZoneId zone;
   private final @Nullable Integer unit;
   private final Function<String, Temporal> parser;
@@ -45,6 +49,7 @@ public final class EventTimes {
   public EventTimes(@Nullable String format, ZoneId zone) {
     this.zone = zone;
     unit = format == null ? null : UNITS.get(format);
+    ordersVersions = format != null && unit == null && !YEAR_FIRST.matcher(format).matches();
     parser =
         format == null || unit != null ? TimeText::parse : new TimePattern(format, zone)::parse;
   }
@@ -65,6 +70,21 @@ public final class EventTimes {
       }
       return millis;
     } catch (DateTimeException | ArithmeticException | NumberFormatException _) {
+      throw notTime();
+    }
+  }
+
+  /** The time that the user's pattern finds, in no zone but the text's own. Else the same cell. */
+  public @Nullable Object asVersion(@Nullable Object cell) {
+    if (!ordersVersions || cell == null || isNever(cell)) {
+      return cell;
+    }
+    try {
+      return switch (cell) {
+        case String _, Long _, Integer _ -> parser.apply(cell.toString().strip());
+        default -> cell;
+      };
+    } catch (DateTimeException _) {
       throw notTime();
     }
   }

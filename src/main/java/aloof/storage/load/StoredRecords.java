@@ -190,17 +190,21 @@ public final class StoredRecords {
     throw changing();
   }
 
-  /** By a sample. Ids are hashed to partitions, so in a large bank one partition will do. */
-  public ValueSizes sizes() {
+  /**
+   * By a sample. Ids are hashed to partitions, so in a large bank one partition will do.
+   *
+   * @param features those to take a large sample of, or none for a small one of all
+   */
+  public ValueSizes sizes(List<String> features) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = state();
       if (position(state) == 0) {
         return new ValueSizes();
       }
       Optional<ValueSizes> sizes =
-          sizes(state, List.of(0))
-              .filter(first -> first.records() >= ValueSizes.SAMPLE / 2)
-              .or(() -> sizes(state, all(state)));
+          sizes(state, features, List.of(0))
+              .filter(first -> first.records() >= ValueSizes.sample(features.size()) / 2)
+              .or(() -> sizes(state, features, all(state)));
       if (sizes.isPresent()) {
         return sizes.get();
       }
@@ -208,9 +212,11 @@ public final class StoredRecords {
     throw changing();
   }
 
-  private Optional<ValueSizes> sizes(CatalogUpdate state, List<Integer> asked) {
+  private Optional<ValueSizes> sizes(
+      CatalogUpdate state, List<String> features, List<Integer> asked) {
     var query =
         SizesQuery.newBuilder()
+            .addAllFeatures(features)
             .setHistory(state.getHead().getHistory())
             .setPosition(position(state))
             .build();

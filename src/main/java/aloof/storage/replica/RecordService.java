@@ -32,6 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A node's answers to its bank's own questions about stored records. */
 public record RecordService(NodeHoldings holdings) {
@@ -58,7 +60,7 @@ public record RecordService(NodeHoldings holdings) {
         (_, query) ->
             holdings
                 .readRecent(query.getHistory(), query.getPosition(), query.getPartitionsList())
-                .map(RecordService::sampleSizes)
+                .map(pieces -> sampleSizes(pieces, Set.copyOf(query.getFeaturesList())))
                 .orElseGet(() -> SizesReply.newBuilder().setOutdated(true).build()));
     endpoint.serve(
         BankCalls.DAYS,
@@ -120,17 +122,25 @@ public record RecordService(NodeHoldings holdings) {
     return FoundRecord.newBuilder();
   }
 
-  private static SizesReply sampleSizes(List<Stored> pieces) {
+  private static SizesReply sampleSizes(List<Stored> pieces, Set<String> chosen) {
     long step =
-        1 + pieces.stream().mapToLong(stored -> stored.live().count()).sum() / ValueSizes.SAMPLE;
+        1
+            + pieces.stream().mapToLong(stored -> stored.live().count()).sum()
+                / ValueSizes.sample(chosen.size());
     var sizes = new ValueSizes();
     long row = 0;
     for (Stored stored : pieces) {
       double[] values = new double[stored.piece().features()];
+      List<String> all = stored.columns().getNamesList();
+      int[] columns =
+          IntStream.range(0, values.length)
+              .filter(f -> chosen.isEmpty() || chosen.contains(all.get(f)))
+              .toArray();
+      List<String> names = IntStream.of(columns).mapToObj(all::get).toList();
       for (; row < stored.piece().count(); row += step) {
         if (!stored.live().dead().get((int) row)) {
           stored.piece().read((int) row, 1, values);
-          sizes.add(stored.columns().getNamesList(), values);
+          sizes.add(names, IntStream.of(columns).mapToDouble(f -> values[f]).toArray());
         }
       }
       row -= stored.piece().count();
