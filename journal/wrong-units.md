@@ -23,4 +23,4 @@ A feed reads all its old rows at each load, so a day in cents was a hundredth of
 
 ## What it misses
 
-A factor under 20, such as miles for kilometers. One wrong file among many of a load. A load that matches the profile of deleted records, and not the stored ones.
+A factor under 20, such as miles for kilometers. Until 0.6.0 also [one wrong file among many](bugs/chase-one-file-in-cents-fills-list.md), and [a load that matches deleted records](bugs/chase-deleted-cents-disarm-unit-check.md).
