@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the rows of several pieces that share an id. Nearly all ids occur once, so it first leaves
  * out pieces whose key ranges meet no other, then compares {@link KeyPrints}, and reads from the
- * files only the keys that are left.
+ * files only the keys that are left. Those rise in each piece, so it merges them, and holds none.
  */
 public final class IdJoin {
   /** Told of a row and the nearest one in an earlier piece of the list with the same id. */
@@ -23,15 +24,20 @@ public final class IdJoin {
   /** More fresh keys than this are not gathered for a {@link KeySearch}, at 20 bytes each. */
   private static final int MOST_SOUGHT = 1 << 19;
 
+  /** The filters take four bytes a fresh key, and all cores' together an eighth of the heap. */
+  private static final long MOST_FILTERED =
+      Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors() / 4;
+
+  private record Place(int piece, int row, long key) implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      return key != other.key ? Long.compare(key, other.key) : Integer.compare(piece, other.piece);
+    }
+  }
+
   private final List<Piece> pieces;
   private final BitSet fresh;
   private final @Nullable StoredKeys stored;
-  private long[] tableKeys = new long[64];
-
-  /** A piece's place in the list plus one, above a row; 0 marks a free slot. */
-  private long[] tableRows = new long[64];
-
-  private int tableSize;
 
   IdJoin(List<Piece> pieces, BitSet fresh, @Nullable StoredKeys stored) {
     this.pieces = pieces;
@@ -68,11 +74,37 @@ public final class IdJoin {
       rows[p].or(found[p]);
       pieces.get(p).expectKeys(rows[p]);
     }
+    PriorityQueue<Place> heads = new PriorityQueue<>();
     for (int p = 0; p < rows.length; p++) {
-      for (int row = rows[p].nextSetBit(0); row >= 0; row = rows[p].nextSetBit(row + 1)) {
-        enter(keys(p).get(row), p, row, matches);
+      offer(heads, p, rows[p].nextSetBit(0));
+    }
+    List<Place> withKey = new ArrayList<>();
+    for (Place place; (place = heads.poll()) != null; ) {
+      if (!withKey.isEmpty() && withKey.getFirst().key != place.key) {
+        withKey.clear();
+      }
+      enter(place, withKey, matches);
+      offer(heads, place.piece, rows[place.piece].nextSetBit(place.row + 1));
+    }
+  }
+
+  private void offer(PriorityQueue<Place> heads, int piece, int row) {
+    if (row >= 0) {
+      heads.add(new Place(piece, row, keys(piece).get(row)));
+    }
+  }
+
+  /** {@code withKey} has the last row so far of each id with this one's key. */
+  private void enter(Place place, List<Place> withKey, Matches matches) {
+    for (int i = 0; i < withKey.size(); i++) {
+      Place earlier = withKey.get(i);
+      if (pieces.get(place.piece).sameId(place.row, pieces.get(earlier.piece), earlier.row)) {
+        matches.found(earlier.piece, earlier.row, place.piece, place.row);
+        withKey.set(i, place);
+        return;
       }
     }
+    withKey.add(place);
   }
 
   private static BitSet[] noRows(List<Piece> pieces) {
@@ -100,7 +132,7 @@ public final class IdJoin {
       others.forEach(p -> rows[p] = search.candidates(pieces.get(p)));
     }
     // Each round's filters have few keys left to tell apart, and so make fewer mistakes.
-    for (int round = 1; round <= 2; round++) {
+    for (int round = 1; round <= 2 && count(own, rows) <= MOST_FILTERED; round++) {
       narrow(own, others, rows, round);
     }
     return rows;
@@ -167,50 +199,5 @@ public final class IdJoin {
     }
     involved.sort(null);
     return involved;
-  }
-
-  private void enter(long key, int piece, int row, Matches matches) {
-    if (2 * tableSize == tableKeys.length) {
-      grow();
-    }
-    int slot = home(key);
-    for (; tableRows[slot] != 0; slot = next(slot)) {
-      int earlierPiece = (int) (tableRows[slot] >>> 32) - 1;
-      int earlierRow = (int) tableRows[slot];
-      if (tableKeys[slot] == key
-          && pieces.get(piece).sameId(row, pieces.get(earlierPiece), earlierRow)) {
-        matches.found(earlierPiece, earlierRow, piece, row);
-        break;
-      }
-    }
-    tableSize += tableRows[slot] == 0 ? 1 : 0;
-    tableKeys[slot] = key;
-    tableRows[slot] = (piece + 1L) << 32 | row;
-  }
-
-  private void grow() {
-    long[] keys = tableKeys;
-    long[] rows = tableRows;
-    tableKeys = new long[2 * keys.length];
-    tableRows = new long[2 * keys.length];
-    for (int old = 0; old < keys.length; old++) {
-      if (rows[old] != 0) {
-        int slot = home(keys[old]);
-        while (tableRows[slot] != 0) {
-          slot = next(slot);
-        }
-        tableKeys[slot] = keys[old];
-        tableRows[slot] = rows[old];
-      }
-    }
-  }
-
-  /** A partition's keys share the high bits of their mix, so this takes the low ones. */
-  private int home(long key) {
-    return (int) IdKeys.mix(key) & (tableKeys.length - 1);
-  }
-
-  private int next(int slot) {
-    return (slot + 1) & (tableKeys.length - 1);
   }
 }

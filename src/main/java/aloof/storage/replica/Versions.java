@@ -24,7 +24,7 @@ final class Versions {
   private final List<ListedPiece> pieces;
   private final long from;
   private final Set<Long> skipped;
-  private final Map<Integer, long[]> origins = new HashMap<>();
+  private final Map<Integer, Optional<long[]>> origins = new HashMap<>();
   private final BitSet[] older;
 
   /** Only for the ids whose newest version is from a position of interest. */
@@ -86,7 +86,9 @@ final class Versions {
 
   /** See {@link ListedPiece#origins}. */
   long origin(Place place) {
-    return origins.computeIfAbsent(place.piece, piece -> pieces.get(piece).origins())[place.row];
+    ListedPiece listed = pieces.get(place.piece);
+    Optional<long[]> stored = origins.computeIfAbsent(place.piece, _ -> listed.piece().origins());
+    return stored.isPresent() ? stored.get()[place.row] : listed.ref().getPosition();
   }
 
   /** A piece's rows that were written at a position of interest. */

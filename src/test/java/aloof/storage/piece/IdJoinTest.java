@@ -66,6 +66,21 @@ class IdJoinTest {
     }
   }
 
+  /** Then it need remember no key that it has passed, however many are replaced. */
+  @Test
+  void itIsDoneWithEachKeyBeforeTheNext() {
+    Map<RecordId, double[]> rows = new HashMap<>();
+    new Random(1).longs(100).forEach(id -> rows.put(RecordId.of(id), new double[1]));
+    Piece piece = TestPieces.open(TestPieces.encode(Schema.numbered(1, false), rows));
+    List<List<Integer>> expected = new ArrayList<>();
+    for (int row = 0; row < piece.count(); row++) {
+      expected.addAll(List.of(List.of(0, row, 1, row), List.of(1, row, 2, row)));
+    }
+    List<List<Integer>> found = new ArrayList<>();
+    IdJoin.run(List.of(piece, piece, piece), 3, (a, b, c, d) -> found.add(List.of(a, b, c, d)));
+    assertEquals(expected, found);
+  }
+
   @Test
   void agreesWithAMap() {
     for (int seed = 0; seed < 200; seed++) {
