@@ -205,17 +205,29 @@ public final class Trainer {
     }
     double spread = members.length == 0 ? 0 : Math.sqrt(sorted[sorted.length / 2]);
     boolean drowns = spread > 0 && Margins.position(layout.length(center, 0)) > spread / 256;
-    return Node.leaf(center, drowns ? anchor(center, refs[members[0] / stride]) : null);
+    return drowns ? anchoredLeaf(members) : Node.leaf(center, null);
   }
 
-  /**
-   * The center, with a member's own value wherever that rounds to it. So it rounds to the center
-   * too.
-   */
-  private double[] anchor(float[] center, int ref) {
-    double[] member = frame.precise(pieces.point(ref, frame.scales));
-    return IntStream.range(0, member.length)
-        .mapToDouble(f -> (float) member[f] == center[f] ? member[f] : center[f])
-        .toArray();
+  /** The anchor is the {@link #mean} in float64, and the center is that, rounded. */
+  private Node anchoredLeaf(int[] members) {
+    double[] anchor = precise(members[0]);
+    double[] sum = new double[anchor.length];
+    for (int member : members) {
+      double[] point = precise(member);
+      Arrays.setAll(sum, f -> sum[f] + (point[f] - anchor[f]));
+    }
+    float[] center = new float[stride];
+    for (int f = 0; f < anchor.length; f++) {
+      anchor[f] += sum[f] / members.length;
+      center[f] = (float) anchor[f];
+    }
+    return Node.leaf(center, anchor);
+  }
+
+  /** A member's row before it was rounded. What {@link #read} has cleared as wild stays zero. */
+  private double[] precise(int member) {
+    double[] point = frame.precise(pieces.point(refs[member / stride], frame.scales));
+    Arrays.setAll(point, f -> rows[member + f] == 0 ? 0 : point[f]);
+    return point;
   }
 }
