@@ -1,5 +1,6 @@
 package aloof.index.store;
 
+import aloof.storage.piece.PieceStore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -39,6 +40,15 @@ record FolderShelf(IndexFolder folder) implements Shelf {
   @Override
   public void replace(String name, ByteString bytes) {
     folder.replace(PREFIX + name, IndexFolder.header().message(bytes));
+  }
+
+  @Override
+  public void shrink(String name, ByteString bytes) {
+    if (PieceStore.hasRoom(folder.freeBytes() - bytes.size())) {
+      folder.replaceUsingReserve(PREFIX + name, IndexFolder.header().message(bytes));
+    } else {
+      delete(name);
+    }
   }
 
   @Override

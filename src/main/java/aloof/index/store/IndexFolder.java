@@ -145,11 +145,16 @@ final class IndexFolder {
 
   /** Adds a checksum, and puts the file in place durably, in one step. */
   void replace(String name, ArrayWriter contents) {
+    requireRoom(contents.bytes().size() + (long) Integer.BYTES);
+    replaceUsingReserve(name, contents);
+  }
+
+  void replaceUsingReserve(String name, ArrayWriter contents) {
     ByteString bytes = contents.number(checksum(contents.bytes())).bytes();
     String unfinished = newId() + ".tmp";
     unswept(
         () -> {
-          write(unfinished, bytes);
+          disk.write(unfinished, bytes);
           disk.sync(unfinished);
           disk.rename(unfinished, name);
           disk.syncFolder();

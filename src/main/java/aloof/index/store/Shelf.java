@@ -14,5 +14,13 @@ public interface Shelf {
   /** Durably, and in one step. */
   void replace(String name, ByteString bytes);
 
+  /**
+   * The same for a file from which something is erased. That can't wait for room, so without any
+   * the file is deleted.
+   */
+  default void shrink(String name, ByteString bytes) {
+    replace(name, bytes);
+  }
+
   void delete(String name);
 }

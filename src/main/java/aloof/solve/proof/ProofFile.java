@@ -79,7 +79,8 @@ final class ProofFile {
           ProofTable before = table();
           ProofTable after = change.apply(before);
           if (!after.equals(before) && before.size() > 0) {
-            write(after, version);
+            Objects.requireNonNull(shelf).shrink(name, encode(after, version));
+            bytes = null;
           }
           table = after;
           return after;
@@ -107,10 +108,6 @@ final class ProofFile {
     ArrayReader in = new ArrayReader(file);
     version = in.longs()[0];
     return ProofTable.read(in);
-  }
-
-  private void write(ProofTable next, long number) {
-    store(encode(next, number), number);
   }
 
   private static ByteString encode(ProofTable table, long number) {
@@ -146,7 +143,7 @@ final class ProofFile {
         () -> {
           if (changed || !added.isEmpty()) {
             ProofTable latest = table();
-            write(latest, version + 1);
+            store(encode(latest, version + 1), version + 1);
             changed = false;
             return true;
           }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -234,20 +235,32 @@ final class CompactionPlan {
   }
 
   /**
-   * What is worth doing in the oldest stripe that has any.
+   * What is worth doing in the oldest stripe that has any. Spent pieces go first and alone, since
+   * that needs no room and makes some.
    *
    * @param thorough whether to erase even a little waste in a large piece, and to sort by time
    * @param spread whether to take over the slices. Those of a job are then the partition's oldest
    */
   Optional<Work> nextJob(boolean thorough, boolean spread) {
-    return inputs.stream()
-        .filter(input -> spread || !input.listed().slice())
-        .collect(Collectors.groupingBy(Input::stripe, TreeMap::new, Collectors.toList()))
-        .values()
-        .stream()
-        .map(stripe -> choose(stripe, thorough))
+    Collection<List<Input>> stripes =
+        inputs.stream()
+            .filter(input -> spread || !input.listed().slice())
+            .collect(Collectors.groupingBy(Input::stripe, TreeMap::new, Collectors.toList()))
+            .values();
+    return Stream.concat(
+            stripes.stream().map(CompactionPlan::dropSpent),
+            stripes.stream().map(stripe -> choose(stripe, thorough)))
         .filter(job -> job.touches(Long.MAX_VALUE))
         .findFirst();
+  }
+
+  private static Work dropSpent(List<Input> stripe) {
+    return new Work(
+        stripe.getFirst().stripe(),
+        stripe.reversed().stream()
+            .filter(input -> !input.listed().slice() && input.spent())
+            .toList(),
+        List.of());
   }
 
   private static Work choose(List<Input> stripe, boolean thorough) {

@@ -127,9 +127,16 @@ public final class Compactor {
       }
     }
     if (!jobs.isEmpty()) {
-      pace.spend(need == Need.URGENT ? 0 : bytes(jobs));
-      rewrites.take(() -> rewriteUnlessOvertaken(jobs));
+      List<Job> next = freeingFirst(jobs);
+      pace.spend(need == Need.URGENT ? 0 : bytes(next));
+      rewrites.take(() -> rewriteUnlessOvertaken(next));
     }
+  }
+
+  /** Those that write nothing, if there are any, since one refused write aborts a whole swap. */
+  private static List<Job> freeingFirst(List<Job> jobs) {
+    List<Job> freeing = jobs.stream().filter(job -> job.work().bytes() == 0).toList();
+    return freeing.isEmpty() ? jobs : freeing;
   }
 
   private boolean isInTheWay() {
@@ -212,7 +219,7 @@ public final class Compactor {
           .nextJob(true, true)
           .ifPresent(work -> jobs.add(new Job(view, partition, work)));
     }
-    return rewrite(jobs);
+    return rewrite(freeingFirst(jobs));
   }
 
   /**

@@ -80,6 +80,17 @@ final class SpreadTimer {
         share >= ENOUGH_BYTES_PER_PARTITION
             ? nanos - newestSince >= PAUSE_AFTER_MANY_ROWS.toNanos()
             : paused && bundles.size() >= ENOUGH_BUNDLES;
-    return due || nanos - oldestSince > LONGEST_WAIT.toNanos() ? Need.DUE : Need.NONE;
+    return due || mayHaveExpiredRows(head) || nanos - oldestSince > LONGEST_WAIT.toNanos()
+        ? Need.DUE
+        : Need.NONE;
+  }
+
+  /**
+   * Only the keep rule makes waste sooner than {@link #LONGEST_WAIT}, since all else can be undone
+   * for a day. It goes by the head, because a bundle stays until every partition has spread it.
+   */
+  private boolean mayHaveExpiredRows(CatalogHead head) {
+    return head.getExpiriesList().stream()
+        .anyMatch(expiry -> !expiry.hasRecords() && expiry.getPosition() > oldest);
   }
 }

@@ -131,6 +131,38 @@ class CompactionTest {
   }
 
   @Test
+  void rowsThatTheKeepRuleExpiresAreErasedWithinTenMinutes() {
+    SimBank bank = bank(1, 3, Schema.numbered(2, false));
+    bank.client.keepFor(Duration.ofDays(30));
+    var rows = bank.rows(0, 300, 1);
+    rows.put(bank.id(300), new Row(List.of(SECRET, 1.0), 0));
+    bank.load(rows);
+    assertTrue(secretOnDisk(bank));
+    bank.pin();
+    bank.sim.runFor(Duration.ofMinutes(10));
+    assertFalse(secretOnDisk(bank));
+    bank.assertHolds(bank.rows(0, 300, 1));
+  }
+
+  @Test
+  void aFullBankFreesItsExpiredPiecesAndThenHasRoomToRewriteOthers() {
+    SimBank bank = bank(1, 3, Schema.numbered(40, false));
+    NavigableMap<RecordId, Row> rows = bank.rows(0, 12_000, 0.1);
+    rows.replaceAll((id, row) -> new Row(row.values(), id.asLong()));
+    for (var part : List.of(rows.headMap(bank.id(10_000)), rows.tailMap(bank.id(10_000)))) {
+      bank.load(part);
+      bank.client.compact();
+    }
+    long before = bank.diskBytes();
+    bank.disks.values().forEach(disk -> disk.capacity(before / 3 + (63 << 20)));
+    bank.sim.runFor(Duration.ofSeconds(5));
+    bank.client.expire(Instant.ofEpochMilli(11_000));
+    bank.endUndoAndCompact();
+    assertTrue(bank.diskBytes() < before / 10);
+    bank.assertHolds(rows.tailMap(bank.id(11_000)));
+  }
+
+  @Test
   void largePiecesAreLeftAloneExceptToErase() {
     SimBank bank = bank(2, 1, Schema.numbered(100, false));
     var rows = bank.rows(0, 8000, 0.1);
