@@ -17,6 +17,7 @@ import aloof.server.setup.Copies;
 import aloof.server.setup.FolderPaths;
 import aloof.server.setup.FreePorts;
 import aloof.server.setup.Setup;
+import aloof.web.state.Accounts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,11 +47,13 @@ public final class Drill {
     if (bank.isEmpty()) {
       throw new Refusal(from + " holds a backup of the ledger, and a drill takes a bank's.");
     }
-    // Revocations go by names, which the drill's machines share with production's.
+    // Revocations go by names, which the drill's machines share with production's. And
+    // production may have revoked any of the tokens since.
     state =
         SiteState.of(
             SiteState.parse(backup.file(manifest.getState())).snapshot().toBuilder()
                 .removeMachines(TrustLog.NAME)
+                .removeMachines(Accounts.NAME)
                 .removeMachines(CoordinatorAddresses.NAME)
                 .build());
   }

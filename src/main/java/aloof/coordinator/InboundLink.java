@@ -53,19 +53,21 @@ final class InboundLink implements Consumer<FromBank> {
   @Override
   public void accept(FromBank message) {
     Admitted to = admitted;
-    if (to == null) {
+    if (message.hasTrust() && message.getCall() == 0) {
+      // Notes prove themselves, so they count also from a bank that is not admitted.
+      revocations.receive(message.getTrust());
+    } else if (to == null) {
       BankSession.Session asked = judged;
       if (message.hasHello()) {
         scheduler.start("admit " + bank, () -> admit(message));
       } else if (asked != null) {
         asked.calls.answer(message.getCall(), message);
       }
-    } else if (message.hasTrust() && message.getCall() != 0) {
+    } else if (message.hasTrust()) {
       scheduler.start(
           "record the revocations of " + bank,
           () -> answer(message, () -> recordRevocations(message)));
-    } else if (message.hasTrust()) {
-      revocations.receive(message.getTrust());
+
     } else if (message.hasRequest()) {
       scheduler.start(
           "answer " + bank,

@@ -43,7 +43,8 @@ public final class OwnListStore implements OwnLists, StateMachine {
           "gateway.OwnList",
           OwnListRequest.getDefaultInstance(),
           OwnListReply.getDefaultInstance(),
-          Set.of(Role.CLIENT, Role.AUDITOR));
+          Set.of(Role.CLIENT, Role.AUDITOR),
+          /* ownOnly= */ Set.of(Role.CLIENT));
 
   private static final String NAME = "own-lists";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

@@ -24,7 +24,8 @@ public final class ScoreClient {
           "gateway.Score",
           ScoreRequest.getDefaultInstance(),
           RunRecord.getDefaultInstance(),
-          Set.of(Role.CLIENT, Role.GATEWAY));
+          Set.of(Role.CLIENT, Role.GATEWAY),
+          /* ownOnly= */ Set.of(Role.CLIENT));
 
   /** How long past the deadline the run's end may take to arrive. */
   private static final Duration GRACE = ScoreQueue.LONGEST_WAIT.plusSeconds(8);

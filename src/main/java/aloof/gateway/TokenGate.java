@@ -25,13 +25,14 @@ import java.util.function.BooleanSupplier;
  * to one that restarts.
  */
 public final class TokenGate {
-  /** Only the bank's own folder gets through with this while the gate is shut. */
+  /** It revokes any token, also the last auditor's, so it takes the bank's authority. */
   public static final Method<TokenResumption, NewRevocations> VOUCH =
       new Method<>(
           "gateway.VouchForTokens",
           TokenResumption.getDefaultInstance(),
           NewRevocations.getDefaultInstance(),
-          Set.of(Role.BACKUP));
+          Set.of(Role.BACKUP),
+          /* ownOnly= */ Set.of(Role.BACKUP));
 
   private static final Method<Empty, BoolValue> IS_OPEN =
       new Method<>(

@@ -20,6 +20,7 @@ import aloof.proto.NewRevocations;
 import aloof.proto.PositionMark;
 import aloof.proto.Seating;
 import aloof.proto.SignedNote;
+import aloof.proto.SignedNotes;
 import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Dialer;
@@ -577,6 +578,11 @@ final class Uplink {
                 .setBehind(copied.getBehind())
                 .setUncut(!history.hasCutSnapshot())
                 .build());
+        // Coordinators that lost their data need these even while they turn this bank away.
+        SignedNotes ofConsortium = trust.shared("");
+        if (ofConsortium.getNotesCount() > 0) {
+          egress.trust(ofConsortium);
+        }
       } catch (Unavailable _) {
         link.close();
       } catch (UncheckedIOException e) {

@@ -103,13 +103,14 @@ public final class Authority {
         new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, startNow(), life);
   }
 
-  /** Issues credentials that are held in memory only. */
+  /** Issues credentials in memory, for a new authority that has revoked nothing. */
   public Credentials credentials(Caller holder, Authority... alsoTrusted) {
     return new Credentials(
         issue(holder, HOLDER_LIFE),
         Stream.concat(Stream.of(this), Stream.of(alsoTrusted))
             .map(authority -> authority.own.certificate())
-            .toList());
+            .toList(),
+        List.of());
   }
 
   public SignedNote sign(TrustNote note) {

@@ -39,16 +39,21 @@ public final class Credentials {
   private List<X509Certificate> ofFile;
   private Map<String, List<X509Certificate>> ofLedger = Map.of();
 
-  public Credentials(KeyChain own, List<X509Certificate> authorities) {
+  /**
+   * @param notes all revocations that the holder knows of, which hold from its first handshake.
+   *     Those of an authority that was replaced are dropped.
+   */
+  public Credentials(KeyChain own, List<X509Certificate> authorities, List<SignedNote> notes) {
     this.own = own;
     this.ofFile = List.copyOf(authorities);
-    this.trust = new Trust(authorities, List.of());
+    this.trust = Trust.of(authorities, notes);
     this.self = Subject.of(own.certificate()).caller();
   }
 
   /** Reads PEM files, and refuses a certificate that the holder's own peers would refuse. */
-  public static Credentials load(Path certificate, Path key, Path authorities) {
-    Credentials loaded = loadWhateverTheDate(certificate, key, authorities);
+  public static Credentials load(
+      Path certificate, Path key, Path authorities, List<SignedNote> notes) {
+    Credentials loaded = loadWhateverTheDate(certificate, key, authorities, notes);
     outOfDate(loaded.certificate())
         .ifPresent(
             why -> {
@@ -58,10 +63,11 @@ public final class Credentials {
   }
 
   /** For a server, which outlives a clock that isn't set yet and a certificate that has expired. */
-  public static Credentials loadWhateverTheDate(Path certificate, Path key, Path authorities) {
+  public static Credentials loadWhateverTheDate(
+      Path certificate, Path key, Path authorities, List<SignedNote> notes) {
     Credentials loaded =
-        new Credentials(KeyChain.read(certificate, key), Pem.readCertificates(authorities));
-    if (!loaded.trust.vouchesFor(loaded.own.chain())) {
+        new Credentials(KeyChain.read(certificate, key), Pem.readCertificates(authorities), notes);
+    if (!loaded.trust.everVouchedFor(loaded.own.chain())) {
       throw new Refusal(
           "%s can't be used: no authority of its site in %s signed it."
               .formatted(certificate, authorities));
@@ -189,7 +195,7 @@ public final class Credentials {
   }
 
   /** Calls the listener, which must not block, after each change until the result is run. */
-  Runnable onChange(Runnable listener) {
+  public Runnable onChange(Runnable listener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);
   }

@@ -295,6 +295,11 @@ public final class GrpcEndpoint implements Endpoint, Suspendable, AutoCloseable 
           "%s, with the role %s, may not call %s on %s."
               .formatted(caller.name(), caller.role(), method.name(), self.name()));
     }
+    if (!method.admits(caller)) {
+      return Status.PERMISSION_DENIED.withDescription(
+          "%s has a given-out key, and only the site's own folder may call %s."
+              .formatted(caller.name(), method.name()));
+    }
     return Objects.requireNonNullElse(suspension, Status.OK);
   }
 

@@ -57,10 +57,6 @@ public final class GrpcNetwork implements Network, Suspendable, AutoCloseable {
   private final Future<?> redialer;
   private volatile Optional<String> suspension = Optional.empty();
 
-  public GrpcNetwork(Credentials credentials, CopyId copy) {
-    this(credentials, copy, null, Map.of(), null, new Traffic());
-  }
-
   /**
    * Makes a network that connects only when it is used.
    *

@@ -29,8 +29,7 @@ final class PeerTrust extends X509ExtendedTrustManager {
       }
       credentials.see(chain);
       // A failed handshake can't say why. A command of this site is told at each call instead.
-      Trust trust = credentials.trust();
-      if (!peer.role().serves() && (trust.vouchesFor(chain) || trust.onceVouchedFor(chain))) {
+      if (!peer.role().serves() && credentials.trust().everVouchedFor(chain)) {
         return;
       }
       Optional<String> refusal = credentials.refusal(chain);

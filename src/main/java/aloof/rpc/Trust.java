@@ -73,6 +73,14 @@ public final class Trust {
     }
   }
 
+  /**
+   * Leaves out the notes that none of these authorities, and no successor of theirs, has signed.
+   */
+  public static Trust of(List<X509Certificate> authorities, List<SignedNote> notes) {
+    Trust configured = new Trust(authorities, List.of());
+    return new Trust(authorities, notes.stream().filter(configured::accepts).toList());
+  }
+
   List<X509Certificate> configured() {
     return configured;
   }
@@ -104,11 +112,12 @@ public final class Trust {
     return signed;
   }
 
-  /** Whether an authority signed it that has since been retired. */
-  boolean onceVouchedFor(List<X509Certificate> chain) {
+  /** The same, also if that authority has since been retired. */
+  boolean everVouchedFor(List<X509Certificate> chain) {
     String site = Subject.of(chain.getFirst()).bank();
-    return leadsTo(
-        retired.stream().filter(old -> Authority.bankOf(old).equals(site)).toList(), chain);
+    return vouchesFor(chain)
+        || leadsTo(
+            retired.stream().filter(old -> Authority.bankOf(old).equals(site)).toList(), chain);
   }
 
   public boolean revokes(X509Certificate certificate) {

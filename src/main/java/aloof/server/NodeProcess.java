@@ -24,7 +24,6 @@ import aloof.server.process.Configs;
 import aloof.server.process.DataFolder;
 import aloof.server.process.KeyGate;
 import aloof.server.process.ProcessContext;
-import aloof.server.setup.FolderPaths;
 import aloof.server.succession.HeldSeat;
 import aloof.server.succession.SeatKeeper;
 import aloof.server.succession.Succession;
@@ -85,7 +84,7 @@ public final class NodeProcess {
     context.endpoint.guard(
         (caller, method) -> {
           // These wait for the token gate, or the authority has just made them.
-          if (!FolderPaths.isGivenOut(caller) && caller.role() != Role.BACKUP) {
+          if (!caller.isGivenOut() && caller.role() != Role.BACKUP) {
             keys.admit(caller, method);
           }
         });
@@ -160,8 +159,8 @@ public final class NodeProcess {
         open.serve(
             method,
             (caller, request) -> {
-              if (FolderPaths.isGivenOut(caller)) {
-                boolean restorer = caller.role() == Role.BACKUP && !method.equals(TokenGate.VOUCH);
+              if (caller.isGivenOut()) {
+                boolean restorer = caller.role() == Role.BACKUP;
                 gate.join()
                     .admitKey(() -> incarnation.closed().isPresent() || (restorer && isEmpty()));
               }
@@ -187,7 +186,9 @@ public final class NodeProcess {
                 context.path(config.getCertificate()),
                 context.path(config.getKey()),
                 context.path(config.getAuthorities()),
-                context.copy),
+                context.copy,
+                Configs.routes(config.getRoutesList())),
+            context.credentials,
             context.seats::addresses,
             context.data.resolve("uploads"),
             views(),

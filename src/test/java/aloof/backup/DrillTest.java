@@ -15,6 +15,7 @@ import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
+import aloof.web.Http;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import java.io.IOException;
@@ -68,6 +69,7 @@ class DrillTest {
     // Uses the night's account.
     production.run("policy", "--bank", BANK, "--agree", "top=1,neighbors=1").ok();
     new Line(production).run(AGREED);
+    Http leaver = Http.admin(production, BANK).issue("Leaver", "analyst");
     // The drill's own key has this name too.
     production.run("revoke", "--bank", BANK, "--name", BANK + "-auditor").ok();
     production.run("backup", "--bank", BANK, "--to", backup).ok();
@@ -89,6 +91,9 @@ class DrillTest {
       drill.run("policy", "--bank", BANK, "--allowance", 0).ok();
       new Line(drill).put(0, 0, id -> id, 99);
       assertEquals("99:89", Line.head(new Line(drill).run(AGREED), 1));
+      Http ofDrill = Http.admin(drill, BANK);
+      ofDrill.get("/v1/runs").ok();
+      ofDrill.as(leaver.token()).get("/v1/runs").is(401);
       drill.run("cap", "--bank", BANK, 77).ok();
       deleteWith(folder).ok();
       drill.run("revoke", "--bank", BANK, "--name", NODE).ok();

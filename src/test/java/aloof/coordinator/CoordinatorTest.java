@@ -31,6 +31,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
+import aloof.proto.SignedNotes;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
@@ -38,7 +39,9 @@ import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.TakeOver;
 import aloof.proto.ToBank;
+import aloof.proto.TrustNote;
 import aloof.raft.MemoryLog;
+import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Dialer;
 import aloof.rpc.Role;
@@ -70,6 +73,7 @@ class CoordinatorTest {
   private final SimProcess client = sim.process("client");
   private final SimProcess process = sim.process("coordinator");
   private final MemoryLog log = new MemoryLog();
+  private final TrustLog trust = new TrustLog(log, _ -> true);
   private Coordinator coordinator;
   private ConsortiumClient operator;
 
@@ -120,7 +124,7 @@ class CoordinatorTest {
         new Coordinator.Config(
             "coordinator", SCHEMA, new TreeMap<>(Map.of("a", "", "b", "")), List::of);
     var port = network.attach(process, "coordinator:1", new Caller(Role.COORDINATOR, "", "c"));
-    coordinator = new Coordinator(config, log, new TrustLog(log, _ -> true), port, port, process);
+    coordinator = new Coordinator(config, log, trust, port, port, process);
     coordinator.start();
     operator =
         new ConsortiumClient(
@@ -173,6 +177,17 @@ class CoordinatorTest {
   void emptiedCoordinatorsMakeNoBankForgetItsLedger() {
     assertEquals(
         Strangers.REFUSAL, new Played("a", hello -> hello.setLedgerId(2).setUncut(true)).refusal());
+  }
+
+  @Test
+  void anEmptiedLedgerTakesItsRevocationsBackFromABankThatItRefuses() {
+    var note = Authority.create("").sign(TrustNote.newBuilder().setShared(true).build());
+    Played bank = new Played("a", hello -> hello.setLedgerId(2));
+    bank.inbound.accept(
+        FromBank.newBuilder().setTrust(SignedNotes.newBuilder().addNotes(note)).build());
+    sim.runFor(Duration.ofSeconds(1));
+    assertTrue(bank.refusal().contains("another ledger"));
+    assertEquals(List.of(note), trust.notes());
   }
 
   private void assertShutOutBy(UnaryOperator<LinkHello.Builder> history) {

@@ -18,6 +18,7 @@ import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,7 +70,8 @@ class BacktestOutOfReachTest {
         Credentials.load(
             files.path(config.getCertificate()),
             files.path(config.getKey()),
-            files.path(config.getAuthorities()));
+            files.path(config.getAuthorities()),
+            List.of());
     var address = HostAndPort.fromString(cluster.folder().followGateways(BANK).get().getFirst());
     return new GrpcEndpoint(
         keys, CopyId.FIRST, address.getHost(), address.getPort(), new Traffic());

@@ -72,7 +72,7 @@ class CertificateNotaryTest {
             consortium.credentials(SOUTH),
             consortium.credentials(new Caller(Role.COORDINATOR, "", "hub-1")),
             south.credentials(new Caller(Role.CLIENT, "south", "loader")),
-            new Credentials(south.issue(SOUTH, Duration.ofHours(1)), List.of()),
+            new Credentials(south.issue(SOUTH, Duration.ofHours(1)), List.of(), List.of()),
             outsider)) {
       assertFalse(pinned().accepts(offer(signer, "south")), signer.self()::toString);
     }

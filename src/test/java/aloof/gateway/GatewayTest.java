@@ -39,11 +39,14 @@ import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
 import aloof.proto.Seating;
+import aloof.proto.SignedNotes;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
+import aloof.proto.TrustNote;
 import aloof.raft.MemoryFiles;
 import aloof.raft.MemoryLog;
+import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.CopyId;
 import aloof.rpc.Network;
@@ -184,6 +187,19 @@ class GatewayTest {
     assertEquals(1, hello.getRevision());
     assertEquals(7, hello.getLedgerId());
     assertTrue(gateway.bankLinked());
+  }
+
+  @Test
+  void givesTheConsortiumsRevocationsBackWithEachHello() {
+    var notes =
+        SignedNotes.newBuilder()
+            .addNotes(Authority.create("").sign(TrustNote.newBuilder().setShared(true).build()))
+            .build();
+    leader.receiver.accept(ToBank.newBuilder().setTrust(notes).build());
+    sim.runFor(Duration.ofSeconds(1));
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(1));
+    assertEquals(notes, dials.get("c1").link.take(sim, FromBank::hasTrust).getTrust());
   }
 
   /** Or the ledger would send no history, for which a restored bank waits. */

@@ -6,10 +6,10 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** What a test has opened. It is closed afterwards, in the order of opening. */
-final class Opened implements AfterEachCallback {
+public final class Opened implements AfterEachCallback {
   private final List<AutoCloseable> all = new ArrayList<>();
 
-  <T extends AutoCloseable> T keep(T resource) {
+  public <T extends AutoCloseable> T keep(T resource) {
     all.add(resource);
     return resource;
   }

@@ -13,6 +13,7 @@ import aloof.proto.TrustNote;
 import aloof.task.ThreadScheduler;
 import aloof.testing.ConnectProxy;
 import aloof.testing.Eventually;
+import aloof.testing.TestKeys;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.StringValue;
 import java.io.IOException;
@@ -48,7 +49,8 @@ class TrustTest {
   private Credentials holder(Authority issuer, Caller who, Duration life) {
     return new Credentials(
         issuer.issue(who, life),
-        List.of(consortium.own().certificate(), north.own().certificate()));
+        List.of(consortium.own().certificate(), north.own().certificate()),
+        List.of());
   }
 
   private Credentials holder(Authority issuer, Caller who) {
@@ -101,15 +103,15 @@ class TrustTest {
     Credentials node = holder(north, NODE);
     int port = serve(node);
     Credentials stolen = holder(north, ANN);
-    Network thief = opened.keep(new GrpcNetwork(stolen, CopyId.FIRST));
+    Network thief = opened.keep(TestKeys.network(stolen));
     call(thief, port);
     node.learn(List.of(revoke(north, stolen)));
-    for (Network network : List.of(thief, opened.keep(new GrpcNetwork(stolen, CopyId.FIRST)))) {
+    for (Network network : List.of(thief, opened.keep(TestKeys.network(stolen)))) {
       assertEquals(
           "The certificate of ann is revoked.",
           assertThrows(Refusal.class, () -> call(network, port)).getMessage());
     }
-    call(opened.keep(new GrpcNetwork(holder(north, ANN), CopyId.FIRST)), port);
+    call(opened.keep(TestKeys.network(holder(north, ANN))), port);
   }
 
   @Test
@@ -118,7 +120,7 @@ class TrustTest {
       Credentials hub = holder(consortium, HUB);
       Credentials gateway = holder(north, GATEWAY);
       String address = "127.0.0.1:" + serve(hub);
-      GrpcNetwork network = opened.keep(new GrpcNetwork(gateway, CopyId.FIRST));
+      GrpcNetwork network = opened.keep(TestKeys.network(gateway));
       Link<StringValue> link = open(network, address);
       assertFalse(link.closed().isDone());
       if (gatewayRevoked) {
@@ -161,7 +163,7 @@ class TrustTest {
     int port = serve(node);
     List<GrpcNetwork> peers =
         List.of(north, second, third).stream()
-            .map(issuer -> opened.keep(new GrpcNetwork(holder(issuer, GATEWAY), CopyId.FIRST)))
+            .map(issuer -> opened.keep(TestKeys.network(holder(issuer, GATEWAY))))
             .toList();
     peers.forEach(peer -> call(peer, port));
 
@@ -176,7 +178,7 @@ class TrustTest {
     Credentials node = holder(north, NODE, Duration.ofHours(23));
     int port = serve(node);
     Credentials ann = holder(north, ANN);
-    Network network = opened.keep(new GrpcNetwork(ann, CopyId.FIRST));
+    Network network = opened.keep(TestKeys.network(ann));
     String reason = assertThrows(Unavailable.class, () -> call(network, port)).getMessage();
     assertTrue(reason.contains("The certificate of node expired at"), reason);
 
@@ -186,8 +188,7 @@ class TrustTest {
           "the new certificate",
           () -> reaches(network, port) && ann.seenLately().equals(List.of(node.certificate())));
     }
-    Network late =
-        opened.keep(new GrpcNetwork(holder(north, ANN, Duration.ofHours(23)), CopyId.FIRST));
+    Network late = opened.keep(TestKeys.network(holder(north, ANN, Duration.ofHours(23))));
     assertTrue(
         assertThrows(Refusal.class, () -> call(late, port))
             .getMessage()

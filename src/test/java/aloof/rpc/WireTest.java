@@ -53,7 +53,7 @@ class WireTest {
   }
 
   private GrpcNetwork network(Authority issuer, Role role, String bank) {
-    return opened.keep(new GrpcNetwork(holder(issuer, role, bank), CopyId.FIRST));
+    return opened.keep(TestKeys.network(holder(issuer, role, bank)));
   }
 
   private GrpcEndpoint endpoint(Credentials credentials, int port) {

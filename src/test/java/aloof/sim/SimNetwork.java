@@ -153,7 +153,7 @@ public final class SimNetwork {
       if (handler == null) {
         throw new Unavailable(process.name() + " does not serve " + method.name());
       }
-      if (!method.callers().contains(caller.role())
+      if (!method.admits(caller)
           || (!identity.bank().isEmpty() && !identity.bank().equals(caller.bank()))) {
         sim.mark("call not authorized");
         throw new Refusal(caller + " may not call " + method.name() + " at " + process.name());

@@ -359,7 +359,8 @@ final class World {
     /** As a command does from the bank's own folder. */
     <Q extends Message, R extends Message> R askGateways(
         SimProcess process, Method<Q, R> method, Q request) {
-      return askInTurn(process, as(Role.BACKUP, process), memberAddresses(), method, request);
+      return askInTurn(
+          process, as(Caller.ownBackup(name), process), memberAddresses(), method, request);
     }
 
     void confirmRevocations(SimProcess process, NewRevocations made) {
@@ -372,12 +373,15 @@ final class World {
     }
 
     ScoreClient scores(SimProcess process) {
-      return new ScoreClient(as(Role.CLIENT, process), this::memberAddresses, process);
+      return new ScoreClient(as(Caller.ownClient(name), process), this::memberAddresses, process);
     }
 
     private Network as(Role role, SimProcess process) {
-      return within(
-          network.attach(process, process.name(), new Caller(role, name, process.name())));
+      return as(new Caller(role, name, process.name()), process);
+    }
+
+    private Network as(Caller caller, SimProcess process) {
+      return within(network.attach(process, process.name(), caller));
     }
   }
 

@@ -1,8 +1,12 @@
 package aloof.testing;
 
+import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
+import aloof.rpc.GrpcNetwork;
+import aloof.rpc.Traffic;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import java.security.cert.X509Certificate;
+import java.util.Map;
 import javax.net.ssl.KeyManager;
 
 /** Lets a client that isn't ours present a holder's certificate. */
@@ -14,5 +18,10 @@ public final class TestKeys {
     keys.updateIdentityCredentials(
         credentials.own().chain().toArray(X509Certificate[]::new), credentials.own().key());
     return keys;
+  }
+
+  /** Calls the first copy of the holder's site, without routes. */
+  public static GrpcNetwork network(Credentials credentials) {
+    return new GrpcNetwork(credentials, CopyId.FIRST, null, Map.of(), null, new Traffic());
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -46,7 +47,10 @@ final class Sockets {
     Path authorities = cluster.folder().caCertificate();
     Credentials credentials =
         Credentials.load(
-            keys.resolve(bank + "-client.crt"), keys.resolve(bank + "-client.key"), authorities);
+            keys.resolve(bank + "-client.crt"),
+            keys.resolve(bank + "-client.key"),
+            authorities,
+            List.of());
     KeyStore trusted = KeyStore.getInstance("PKCS12");
     trusted.load(null, null);
     for (X509Certificate authority : ApiClient.certificates(authorities)) {

@@ -96,7 +96,7 @@ public final class Doctor {
   private Optional<Credentials> certificates() {
     Credentials credentials;
     try {
-      credentials = files.credentials();
+      credentials = files.credentials(data);
       files.requireMemberAuthorities();
       if (config.hasHttps()) {
         KeyChain.read(

@@ -72,7 +72,8 @@ public final class ProcessContext {
     files = ProcessFiles.read(configFile);
     config = files.config();
     WatchedFiles keyFiles = files.watchCredentials();
-    credentials = files.credentials();
+    data = files.data(dataOverride);
+    credentials = files.credentials(data);
     self = credentials.self();
     if (!roles.contains(self.role())) {
       throw new Refusal(
@@ -91,7 +92,7 @@ public final class ProcessContext {
         "one scale for each feature");
     schema = Schema.from(config.getSchema());
     int port = Configs.address(config.getAddress()).getPort();
-    data = files.data(dataOverride);
+
     boolean used = DataFolder.claim(data, self.name());
     copy = Configs.copy(config);
     DataFolder.join(data, config);
@@ -120,12 +121,7 @@ public final class ProcessContext {
     scheduler.keep("note the seating", () -> keepWritten(seats));
     trust =
         new TrustKeeper(
-            credentials,
-            data.resolve("revocations"),
-            seats::addresses,
-            network,
-            endpoint,
-            scheduler);
+            credentials, TrustKeeper.fileIn(data), seats::addresses, network, endpoint, scheduler);
     revocationsFetched = trust.catchUp();
     endpoint.serve(
         Expiries.REPORT,
@@ -157,7 +153,7 @@ public final class ProcessContext {
       try {
         trust.step();
         if (keyFiles.changed()) {
-          credentials.replaceWith(files.credentials());
+          credentials.replaceWith(files.credentials(data));
           LOG.log(Level.INFO, "Reloaded its certificate and its authorities.");
         }
       } catch (Refusal e) {

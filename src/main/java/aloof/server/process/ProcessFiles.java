@@ -13,6 +13,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +43,13 @@ public record ProcessFiles(Path file, ProcessConfig config) {
     return config.getMetricsHost().isEmpty() ? "127.0.0.1" : config.getMetricsHost();
   }
 
-  Credentials credentials() {
+  /** With the revocations that the data folder holds. */
+  Credentials credentials(Path data) {
     return Credentials.loadWhateverTheDate(
-        path(config.getCertificate()), path(config.getKey()), path(config.getAuthorities()));
+        path(config.getCertificate()),
+        path(config.getKey()),
+        path(config.getAuthorities()),
+        TrustKeeper.read(TrustKeeper.fileIn(data)).orElse(List.of()));
   }
 
   public Optional<Path> memberAuthorities() {

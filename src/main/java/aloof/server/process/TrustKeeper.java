@@ -15,7 +15,6 @@ import aloof.rpc.Role;
 import aloof.rpc.Trust;
 import aloof.task.Scheduler;
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -75,25 +75,25 @@ public final class TrustKeeper {
     this.members = members;
     this.network = network;
     this.scheduler = scheduler;
-    load(file, credentials);
+
     endpoint.serve(EXCHANGE, (_, request) -> answer(request));
   }
 
-  /** Adds the notes in a file, if there is one. Returns false if it is damaged. */
-  @CanIgnoreReturnValue
-  public static boolean load(Path file, Credentials credentials) {
+  /** The notes in a file, and none if there is no file. Empty if it is damaged. */
+  public static Optional<List<SignedNote>> read(Path file) {
     try {
-      if (Files.exists(file)) {
-        credentials.learn(
-            SignedNotes.parseFrom(Files.readAllBytes(file)).getNotesList().stream()
-                .filter(credentials.trust()::accepts)
-                .toList());
-      }
-      return true;
+      return Optional.of(
+          Files.exists(file)
+              ? SignedNotes.parseFrom(Files.readAllBytes(file)).getNotesList()
+              : List.of());
     } catch (IOException e) {
       LOG.log(Level.WARNING, file + " is damaged. The site's Raft group has the revocations.");
-      return false;
+      return Optional.empty();
     }
+  }
+
+  static Path fileIn(Path data) {
+    return data.resolve("revocations");
   }
 
   public static void store(Path file, List<SignedNote> notes) {

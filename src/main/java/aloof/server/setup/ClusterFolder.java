@@ -17,7 +17,6 @@ import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
-import aloof.rpc.Role;
 import aloof.rpc.Traffic;
 import aloof.server.process.Configs;
 import aloof.server.process.DataFolder;
@@ -212,9 +211,9 @@ public final class ClusterFolder implements AutoCloseable {
           "%s has neither the authority of %s nor a backup key. 'aloof setup key --role backup' makes one."
               .formatted(dir(), site.isEmpty() ? "the consortium" : "a bank '" + site + "'"));
     }
-    var holder = new Caller(Role.BACKUP, site, FolderPaths.BACKUP_NAME);
+
     return networks.computeIfAbsent(
-        files, _ -> networkFor(keys.temporaryCredentials(holder), site));
+        files, _ -> networkFor(keys.temporaryCredentials(Caller.ownBackup(site)), site));
   }
 
   /** Asks the members of a site's Raft group in turn. The request must be safe to repeat. */
@@ -306,7 +305,8 @@ public final class ClusterFolder implements AutoCloseable {
         files,
         _ -> {
           Credentials credentials =
-              Credentials.load(files.certificate(), files.key(), layout.authorities());
+              Credentials.load(
+                  files.certificate(), files.key(), layout.authorities(), layout.notes(site));
           loaded.add(credentials);
           Expiries.warning(
                   Expiries.of(Use.OWN, credentials.self().name(), credentials.certificate()))

@@ -1,6 +1,7 @@
 package aloof.server.setup;
 
 import aloof.model.Refusal;
+import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
 import aloof.proto.TrustRequest;
 import aloof.rpc.Credentials;
@@ -13,6 +14,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -45,7 +47,9 @@ final class FolderNetwork implements Network, AutoCloseable {
   private void compareRevocations() {
     String site = credentials.self().bank();
     TrustRequest.Builder offer = TrustRequest.newBuilder();
-    if (TrustKeeper.load(layout.revocations(site), credentials)) {
+    Optional<List<SignedNote>> ofFolder = TrustKeeper.read(layout.revocations(site));
+    if (ofFolder.isPresent()) {
+      credentials.learn(ofFolder.get().stream().filter(credentials.trust()::accepts).toList());
       try {
         TrustNote word = TrustNote.newBuilder().setComplete(true).build();
         offer.setComplete(KeyIssuer.readAuthority(layout.authority(site)).sign(word));

@@ -1,6 +1,8 @@
 package aloof.server.setup;
 
+import aloof.proto.SignedNote;
 import aloof.rpc.Caller;
+import aloof.server.process.TrustKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,9 +15,6 @@ import java.util.List;
  */
 public record FolderPaths(Path dir) {
   static final String AUTHORITIES = "authorities.pem";
-
-  /** Of the backup key that a site's own folder makes for itself. */
-  static final String BACKUP_NAME = "aloof-backup";
 
   public FolderPaths {
     dir = dir.toAbsolutePath().normalize();
@@ -111,11 +110,11 @@ public record FolderPaths(Path dir) {
   }
 
   public KeyFiles client(String site) {
-    return new KeyFiles(dir.resolve("keys").resolve(clientName(site)));
+    return new KeyFiles(dir.resolve("keys").resolve(Caller.ownClient(site).name()));
   }
 
   KeyFiles auditor(String bank) {
-    return new KeyFiles(dir.resolve("keys").resolve(auditorName(bank)));
+    return new KeyFiles(dir.resolve("keys").resolve(Caller.ownAuditor(bank).name()));
   }
 
   KeyFiles backup(String site) {
@@ -163,18 +162,8 @@ public record FolderPaths(Path dir) {
     return Path.of(authority(site).stem() + ".issued");
   }
 
-  /** Whether this is a person's or a program's key, and no machine's or the site's own folder's. */
-  public static boolean isGivenOut(Caller holder) {
-    String site = holder.bank();
-    return !holder.role().serves()
-        && !List.of(clientName(site), auditorName(site), BACKUP_NAME).contains(holder.name());
-  }
-
-  private static String auditorName(String bank) {
-    return bank + "-auditor";
-  }
-
-  private static String clientName(String site) {
-    return site.isEmpty() ? "operator" : site + "-client";
+  /** The site's revocations that this folder knows of. */
+  List<SignedNote> notes(String site) {
+    return TrustKeeper.read(revocations(site)).orElse(List.of());
   }
 }

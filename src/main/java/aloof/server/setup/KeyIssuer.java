@@ -13,7 +13,6 @@ import aloof.rpc.Role;
 import aloof.rpc.Subject;
 import aloof.rpc.Trust;
 import aloof.server.process.Configs;
-import aloof.server.process.TrustKeeper;
 import aloof.server.setup.FolderPaths.KeyFiles;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -91,9 +90,7 @@ public final class KeyIssuer {
 
   /** With what has been revoked from this folder. */
   private Trust trust(String site) {
-    Credentials credentials = temporaryCredentials(site);
-    TrustKeeper.load(layout.revocations(site), credentials);
-    return credentials.trust();
+    return Trust.of(Pem.readCertificates(layout.authorities()), layout.notes(site));
   }
 
   /** Replaces the keys of one process, or one of the folder's own, even if revoked. */
@@ -158,6 +155,10 @@ public final class KeyIssuer {
     if (folder.authority(holder.bank()).exist()) {
       throw new Refusal("A key gets a folder of its own, and " + out + " is a site's.");
     }
+    if (!holder.isGivenOut()) {
+      throw new Refusal(
+          "The name '%s' is taken by a key of the site's own folder.".formatted(holder.name()));
+    }
     // Logs and revocations go by names, so two holders must not share one.
     Path record = layout.issued(holder.bank()).resolve(holder.name() + ".crt");
     X509Certificate namesake =
@@ -216,7 +217,7 @@ public final class KeyIssuer {
   public void addAuditors(ClusterConfig cluster) {
     for (String site : sites(cluster)) {
       if (!site.isEmpty() && !layout.auditor(site).exist()) {
-        reissue(auditor(site), layout.auditor(site));
+        reissue(Caller.ownAuditor(site), layout.auditor(site));
       }
     }
   }
@@ -258,14 +259,11 @@ public final class KeyIssuer {
   }
 
   /** A client's credentials that exist only in this process's memory. */
-  Credentials temporaryCredentials(String site) {
-    return temporaryCredentials(
-        new Caller(site.isEmpty() ? Role.OPERATOR : Role.CLIENT, site, "aloof-revoke"));
-  }
-
   Credentials temporaryCredentials(Caller holder) {
     return new Credentials(
-        authority(holder.bank()).issue(holder, life), Pem.readCertificates(layout.authorities()));
+        authority(holder.bank()).issue(holder, life),
+        Pem.readCertificates(layout.authorities()),
+        layout.notes(holder.bank()));
   }
 
   /** The newest certificate that the site has given to each holder, by name. */
@@ -359,13 +357,10 @@ public final class KeyIssuer {
 
   /** The holders of the folder's own keys. */
   private List<Caller> clients(String site) {
-    Caller client =
-        new Caller(site.isEmpty() ? Role.OPERATOR : Role.CLIENT, site, layout.client(site).name());
-    return layout.auditor(site).exist() ? List.of(client, auditor(site)) : List.of(client);
-  }
-
-  private Caller auditor(String bank) {
-    return new Caller(Role.AUDITOR, bank, layout.auditor(bank).name());
+    Caller client = Caller.ownClient(site);
+    return layout.auditor(site).exist()
+        ? List.of(client, Caller.ownAuditor(site))
+        : List.of(client);
   }
 
   private void reissue(Caller holder, KeyFiles files) {

@@ -10,6 +10,7 @@ import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
 import aloof.proto.TrustRequest;
 import aloof.rpc.Authority;
+import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
 import aloof.rpc.Pem;
 import aloof.rpc.Subject;
@@ -164,7 +165,7 @@ public final class Revoker {
     TrustRequest request = TrustRequest.newBuilder().addAllNotes(signed).build();
     List<ProcessEntry> members = ClusterFolder.members(site, folder.seating(site));
     // The folder's own key may be among the revoked, so these calls are made with a new one.
-    Credentials credentials = keys.temporaryCredentials(site);
+    Credentials credentials = keys.temporaryCredentials(Caller.ownRevoker(site));
     try (var network = folder.networkFor(credentials, site)) {
       folder.askMembers(site, network, TrustKeeper.EXCHANGE, request);
       TrustKeeper.store(

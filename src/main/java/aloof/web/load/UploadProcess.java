@@ -12,16 +12,21 @@ import aloof.ingest.Receipt;
 import aloof.ingest.Versioning;
 import aloof.ingest.table.FileErrors;
 import aloof.ingest.table.ReadOptions;
+import aloof.ledger.Stored;
 import aloof.model.Conflict;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.SignedNote;
+import aloof.proto.SignedNotes;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
+import aloof.rpc.Traffic;
 import aloof.storage.load.BankClient;
 import aloof.task.ThreadScheduler;
 import aloof.web.http.Json;
 import aloof.web.http.WebConfig;
 import com.google.common.base.CaseFormat;
+import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -29,8 +34,11 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +53,14 @@ final class UploadProcess {
   /** Begins an outcome's line, since the JVM and its agents print there too. */
   static final String OUTCOME = "aloof outcome: ";
 
+  /** Begins a line with all the member's revocations, before each job and when they change. */
+  static final String NOTES = "notes: ";
+
   private static final long MOST_KEPT_HEAP_BYTES = 192 << 20;
 
   private static final Pattern OPTION =
       Pattern.compile(
-          "--((id|list|time|op|version)-column|version-scope|time-(format|zone)|decimal|encoding|verbatim-ids|strict"
+          "--((id|list|time|op|version)-column|version-scope|list-order|time-(format|zone)|decimal|encoding|verbatim-ids|strict"
               + "|multiline|quote|single-header|id-pattern|expect-rows|accept-(drift|card-ids|stripping))");
 
   record Options(
@@ -77,19 +88,40 @@ final class UploadProcess {
       boolean spent) {}
 
   /** Connections, and the text of the certificates that they were made with. */
-  private record Connected(GrpcNetwork network, String certificates) {}
+  private record Connected(GrpcNetwork network, Credentials credentials, String certificates) {}
 
+  // Guarded by this.
   private @Nullable Connected connected;
+  private final Set<SignedNote> revocations = new LinkedHashSet<>();
 
   private UploadProcess() {}
 
   public static void main(String[] args) {
     var process = new UploadProcess();
     var outcomes = new PrintStream(System.out, true, UTF_8);
-    var jobs = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    jobs.lines().forEach(job -> Thread.ofPlatform().start(() -> process.answer(job, outcomes)));
-    // The member is gone, so nobody can hear an acknowledgement. The key resumes the load.
-    Runtime.getRuntime().halt(1);
+    var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    try {
+      input.lines().forEach(line -> process.take(line, outcomes));
+    } finally {
+      // The member is gone, so nobody can hear an acknowledgement. The key resumes the load.
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private void take(String line, PrintStream outcomes) {
+    if (line.startsWith(NOTES)) {
+      byte[] notes = Base64.getDecoder().decode(line.substring(NOTES.length()));
+      learn(Stored.parse(SignedNotes.parser(), ByteString.copyFrom(notes)).getNotesList());
+    } else {
+      Thread.ofPlatform().start(() -> answer(line, outcomes));
+    }
+  }
+
+  private synchronized void learn(List<SignedNote> notes) {
+    revocations.addAll(notes);
+    if (connected != null) {
+      connected.credentials().learn(notes);
+    }
   }
 
   private void answer(String job, PrintStream outcomes) {
@@ -122,15 +154,19 @@ final class UploadProcess {
   }
 
   /** The last job's, unless the member's certificate or its authorities have changed since. */
-  private GrpcNetwork network(WebConfig.Identity self) {
+  private synchronized GrpcNetwork network(WebConfig.Identity self) {
     String certificates = text(self.certificate()) + text(self.authorities());
     if (connected != null && !connected.certificates().equals(certificates)) {
       connected.network().close();
       connected = null;
     }
     if (connected == null) {
-      var credentials = Credentials.load(self.certificate(), self.key(), self.authorities());
-      connected = new Connected(new GrpcNetwork(credentials, self.copy()), certificates);
+      var credentials =
+          Credentials.load(
+              self.certificate(), self.key(), self.authorities(), List.copyOf(revocations));
+      var network =
+          new GrpcNetwork(credentials, self.copy(), null, self.routes(), null, new Traffic());
+      connected = new Connected(network, credentials, certificates);
     }
     return connected.network();
   }

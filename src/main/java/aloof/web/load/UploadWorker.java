@@ -3,6 +3,8 @@ package aloof.web.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.model.Unavailable;
+import aloof.proto.SignedNotes;
+import aloof.rpc.Credentials;
 import aloof.web.http.Json;
 import aloof.web.load.UploadProcess.Job;
 import aloof.web.load.UploadProcess.Outcome;
@@ -12,11 +14,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -51,11 +53,13 @@ final class UploadWorker {
           "-XX:Tier4CompileThreshold=300000");
 
   private final Path folder;
+  private final Credentials member;
   private final Duration idleTime;
   private @Nullable Process process;
   private Future<?> idleEnd = new CompletableFuture<Void>();
 
-  UploadWorker(Path folder, Duration idleTime) {
+  UploadWorker(Path folder, Credentials member, Duration idleTime) {
+    this.member = member;
     this.folder = folder.toAbsolutePath();
     this.idleTime = idleTime;
   }
@@ -81,11 +85,14 @@ final class UploadWorker {
     }
   }
 
-  private static Outcome ask(Process process, Job job) {
+  private Outcome ask(Process process, Job job) {
     Future<?> overdue = after(LOAD_TIME, process::destroyForcibly);
+    // An upload can outlast a revocation. The listener must not wait for the pipe.
+    Runnable stopTelling =
+        member.onChange(() -> Thread.startVirtualThread(() -> tellNotes(process)));
     try {
-      Writer jobs = process.outputWriter(UTF_8);
-      jobs.append(Json.MAPPER.writeValueAsString(job)).append('\n').flush();
+      tellNotes(process);
+      send(process, Json.MAPPER.writeValueAsString(job));
       String line =
           process
               .inputReader(UTF_8)
@@ -94,10 +101,25 @@ final class UploadWorker {
               .findFirst()
               .orElseThrow(() -> stopped(job));
       return Json.MAPPER.readValue(line.substring(UploadProcess.OUTCOME.length()), Outcome.class);
-    } catch (IOException | UncheckedIOException | JacksonException _) {
+    } catch (UncheckedIOException | JacksonException _) {
       throw stopped(job);
     } finally {
       overdue.cancel(false);
+      stopTelling.run();
+    }
+  }
+
+  private void tellNotes(Process process) {
+    var notes = SignedNotes.newBuilder().addAllNotes(member.trust().notes()).build();
+    send(process, UploadProcess.NOTES + Base64.getEncoder().encodeToString(notes.toByteArray()));
+  }
+
+  /** One write, so that lines don't mix. A process that has missed one must not go on. */
+  private static void send(Process process, String line) {
+    try {
+      process.outputWriter(UTF_8).append(line + "\n").flush();
+    } catch (IOException _) {
+      process.destroyForcibly();
     }
   }
 

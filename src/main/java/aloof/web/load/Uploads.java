@@ -38,7 +38,7 @@ public final class Uploads {
 
   public Uploads(WebConfig config) {
     this.config = config;
-    worker = new UploadWorker(config.scratch().resolve("worker"), IDLE_TIME);
+    worker = new UploadWorker(config.scratch().resolve("worker"), config.credentials(), IDLE_TIME);
     clear();
   }
 

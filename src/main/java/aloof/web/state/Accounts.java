@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * is committed twice or late can't bring a revoked token back.
  */
 public final class Accounts implements StateMachine {
+  public static final String NAME = "accounts";
   public static final int MAX_TOKENS = 10_000;
 
   private static final ByteString OUTDATED = ByteString.copyFromUtf8("outdated");
@@ -96,7 +97,7 @@ public final class Accounts implements StateMachine {
 
   @Override
   public String name() {
-    return "accounts";
+    return NAME;
   }
 
   /** Answers with nothing, unless a revocation has overtaken the command. */

@@ -12,7 +12,6 @@ import aloof.proto.Revocation;
 import aloof.proto.TrustNote;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
-import aloof.rpc.Credentials;
 import aloof.rpc.KeyChain;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
@@ -33,6 +32,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys under wrong clocks and power cuts. */
 class KeyIssuerTest {
@@ -89,9 +90,19 @@ class KeyIssuerTest {
   }
 
   private boolean isRevoked(X509Certificate certificate) {
-    Credentials credentials = keys().temporaryCredentials(BANK);
-    TrustKeeper.load(layout().revocations(BANK), credentials);
-    return credentials.trust().revokes(certificate);
+    return keys().temporaryCredentials(Caller.ownBackup(BANK)).trust().revokes(certificate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aloof-backup", "aloof-revoke", "north-auditor", "north-client"})
+  void noKeyIsGivenOutUnderANameOfTheFoldersOwn(String name) throws IOException {
+    // Only a trial's folder has this one.
+    Files.deleteIfExists(layout().auditor(BANK).key());
+    for (Role role : List.of(Role.BACKUP, Role.AUDITOR, Role.CLIENT)) {
+      var holder = new Caller(role, BANK, name);
+      assertThrows(Refusal.class, () -> keys().writeKeyFolder(holder, temp.resolve("out")));
+    }
+    assertFalse(Files.exists(temp.resolve("out")));
   }
 
   @Test

@@ -75,7 +75,7 @@ class SetupTest {
 
   private static Credentials credentials(FolderPaths layout, String name) {
     var files = layout.process(name);
-    return Credentials.load(files.certificate(), files.key(), layout.authorities());
+    return Credentials.load(files.certificate(), files.key(), layout.authorities(), List.of());
   }
 
   private static void revoke(FolderPaths layout, String name) {
