@@ -1,5 +1,6 @@
 package aloof.server.setup;
 
+import aloof.testing.Eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,7 +43,16 @@ class UpgradeTest {
   private TestCluster prepare(int format) throws IOException {
     unpack(format);
     FolderPaths layout = new FolderPaths(root.resolve("cluster"));
-    moveToFreePorts(layout);
+    if (format < 5) {
+      moveToFreePorts(layout);
+    } else {
+      // A machine serves only at its registered address. Another checkout's test may be there.
+      Eventually.holds(
+          "free ports",
+          () ->
+              ClusterFolder.readConfig(layout).getProcessesList().stream()
+                  .allMatch(entry -> FreePorts.areFreeAt(entry.getAddress())));
+    }
     issueKeys(layout);
     return new TestCluster(layout.dir());
   }
