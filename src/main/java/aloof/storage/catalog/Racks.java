@@ -80,8 +80,9 @@ public final class Racks {
       if (machine.getRack().isEmpty()) {
         return Optional.of(machine.getName() + " names no rack");
       }
-      votes.add(machine.getRack(), machine.getUp() && machine.getVoting() ? 1 : 0);
+      // A vote needs room too, for a new file.
       if (machine.getUp() && !Roster.isFull(machine.getReport())) {
+        votes.add(machine.getRack(), machine.getVoting() ? 1 : 0);
         withRoom.add(machine.getRack());
       }
     }

@@ -259,7 +259,10 @@ public final class Roster {
     }
     if (placement.machines().stream().anyMatch(machine -> !machine.getRack().isEmpty())) {
       Optional<String> risk =
-          placement.racks().risk(health.getMachinesList(), members.size() / 2 + 1, fewestDomains);
+          placement
+              .racks()
+              .risk(health.getMachinesList(), members.size() / 2 + 1, fewestDomains)
+              .or(() -> cut(up));
       health
           .setRackSurvivable(risk.isEmpty())
           .setRacks(

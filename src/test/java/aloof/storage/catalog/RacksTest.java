@@ -1,6 +1,7 @@
 package aloof.storage.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.BankHealth;
@@ -14,6 +15,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -123,17 +125,29 @@ class RacksTest {
         "abcaaaabbbb | in two racks"
       })
   void healthSaysWhetherARackCanBeLost(String racks, String words) {
+    BankHealth health = health(racks, _ -> {});
+    assertTrue(health.getRacks().contains(words), health.getRacks());
+    assertEquals(words.equals("is survivable"), health.getRackSurvivable());
+  }
+
+  @Test
+  void aGatewayWithAFullDiskCanElectNobody() {
+    assertFalse(
+        health("abcabc", beat -> beat.getReportBuilder().setFreeBytes(0)).getRackSurvivable());
+  }
+
+  private static BankHealth health(String racks, Consumer<NodeHeartbeat.Builder> ofSecond) {
     BankLayout layout = found(racks);
     Roster roster = new Roster(new Simulation(1).process("member"));
     for (BankMachine machine : layout.getMachinesList()) {
       var beat = NodeHeartbeat.newBuilder().setAddress(machine.getAddress()).setVoting(true);
       beat.getReportBuilder().setFreeBytes(1L << 30);
+      if (machine.getName().equals("m1")) {
+        ofSecond.accept(beat);
+      }
       roster.hear(machine.getName(), beat.build());
     }
     var head = CatalogHead.newBuilder().setRevision(1).setLayout(layout).build();
-    BankHealth health =
-        roster.health(head, new Placement(layout), List.of(), List.of("m0", "m1", "m2"));
-    assertTrue(health.getRacks().contains(words), health.getRacks());
-    assertEquals(words.equals("is survivable"), health.getRackSurvivable());
+    return roster.health(head, new Placement(layout), List.of(), List.of("m0", "m1", "m2"));
   }
 }
