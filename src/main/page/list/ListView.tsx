@@ -129,6 +129,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
               Show the whole list
             </button>
           )}
+          {review?.lacks && <Hint>{review.lacks}</Hint>}
           {review?.reason && <Hint>Own-bank scores are not available. {review.reason}</Hint>}
           {review && (
             <footer>

@@ -90,6 +90,10 @@ public final class OwnListStore implements OwnLists, StateMachine {
         .map(bytes -> Stored.unpack(Stored.parse(PackedList.parser(), bytes)));
   }
 
+  public boolean isLost(RunRecord run) {
+    return digest(run).filter(digest -> !files.contains(digest)).isPresent();
+  }
+
   private Optional<String> digest(RunRecord run) {
     return run.getTally().getBanksList().stream()
         .filter(tally -> tally.getBank().equals(bank) && !tally.getOwnDigest().isEmpty())

@@ -1,11 +1,14 @@
 package aloof.web.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import aloof.model.Refusal;
 import aloof.web.state.Account;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.helidon.common.buffers.DataReader.InsufficientDataAvailableException;
+import io.helidon.common.uri.UriQuery;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.ServerRequest;
@@ -91,6 +94,14 @@ public final class Call {
 
   public String query() {
     return request.query().rawValue();
+  }
+
+  /** The query with dots for one parameter's value, however its name is encoded. */
+  public String queryWithout(Route.Parameter secret) {
+    return Splitter.on('&')
+        .splitToStream(query())
+        .map(pair -> UriQuery.create(pair).contains(secret.name()) ? secret.name() + "=..." : pair)
+        .collect(joining("&"));
   }
 
   public String path(String name) {

@@ -67,7 +67,8 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
       @JsonPropertyDescription("The largest first.") List<Case> cases,
       @JsonPropertyDescription("Own listed records in which the attribute is empty.")
           int withoutValue,
-      @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks) {}
+      @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks,
+      @JsonPropertyDescription(ReviewApi.LACKS) @Nullable String lacks) {}
 
   public List<Route> routes() {
     return List.of(
@@ -94,7 +95,8 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
     Map<String, List<Line>> groups =
         groups(list, ReviewFilter.attributeIn(call, BY, reviews.schema(list)));
     int withoutValue = Objects.requireNonNullElse(groups.remove(""), List.of()).size();
-    Set<Line> passing = Set.copyOf(ReviewFilter.of(call, list, reviews).passing(list, reviews));
+    Set<Line> passing =
+        Set.copyOf(ReviewFilter.of(call, list, reviews).withOwnList().passing(list, reviews));
     List<Map.Entry<String, List<Line>>> shown =
         groups.entrySet().stream()
             .filter(group -> group.getValue().stream().anyMatch(passing::contains))
@@ -102,9 +104,13 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
             .toList();
     return new Cases(
         shown.size(),
-        call.page(shown).stream().map(group -> describe(group.getKey(), group.getValue())).toList(),
+        call.page(shown).stream()
+            .map(
+                group -> describe(group.getKey(), group.getValue(), lastVerdicts(group.getValue())))
+            .toList(),
         withoutValue,
-        lists.absentBanks(list));
+        lists.absentBanks(list),
+        list.key().lacks());
   }
 
   /** In the list's order. */
@@ -121,8 +127,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
     return groups;
   }
 
-  private Case describe(String value, List<Line> lines) {
-    List<StoredVerdict> last = lastVerdicts(lines);
+  private Case describe(String value, List<Line> lines, List<StoredVerdict> last) {
     Map<String, Integer> counts = new TreeMap<>();
     last.forEach(each -> counts.merge(each.getVerdict(), 1, Integer::sum));
     counts.remove("");
@@ -136,17 +141,10 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
         etag(last));
   }
 
-  /** For a record that never had one, a blank verdict whose revision is 0. */
   private List<StoredVerdict> lastVerdicts(List<Line> lines) {
     return lines.stream()
         .map(line -> line.entry().id())
-        .map(
-            id ->
-                state
-                    .verdicts
-                    .last(id)
-                    .orElseGet(
-                        () -> StoredVerdict.newBuilder().setId(id.bytes()).setEarlier(-1).build()))
+        .map(id -> state.verdicts.last(id).orElseGet(() -> Verdicts.none(id)))
         .toList();
   }
 
@@ -190,6 +188,11 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
           Preconditions.unmet(call),
           "A record of this case has a verdict that you have not seen, so nothing was changed. Look at the case again.");
     }
-    return describe(match.value(), lines);
+    return describe(
+        match.value(),
+        lines,
+        command.getChanges().getChangesList().stream()
+            .map(change -> state.verdicts.outcome(change.getVerdict()))
+            .toList());
   }
 }

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A list as a file. Files get renamed and rows get copied, so each row names any absent bank. */
+/** A list as a file. Files get renamed and rows get copied, so each row says what is missing. */
 final class ListExport {
   /** More of the longest names would pass a file system's limit. */
   private static final int MOST_BANKS_IN_NAME = 3;
@@ -25,6 +25,9 @@ final class ListExport {
     List<Column<Row>> columns = new ArrayList<>(Row.COLUMNS);
     addAbsent(columns, "absent_banks", review.run());
     addAbsent(columns, "previous_absent_banks", review.previous());
+    if (review.lacks() != null) {
+      columns.add(new Column<>("lacks", _ -> review.lacks()));
+    }
     if (review.run().perBank() != null) {
       columns.add(new Column<>("bank_rank", Row::bankRank));
     }

@@ -47,6 +47,9 @@ public final class ReviewApi {
 
   private static final Duration RECORD_PATIENCE = Duration.ofSeconds(1);
 
+  static final String LACKS =
+      "Names an own list that the bank has lost, of this run or the one that it is compared with.";
+
   static final Parameter SINCE =
       Parameter.optional("since", "string", "The run to compare with, by default last night's.");
   private static final Parameter FROM =
@@ -78,7 +81,8 @@ public final class ReviewApi {
       @JsonPropertyDescription("Rows that pass the filters.") int total,
       @JsonPropertyDescription("The names of the snapshot's attributes.") List<String> attributes,
       @JsonPropertyDescription("The names of its features.") List<String> features,
-      List<Row> rows) {}
+      List<Row> rows,
+      @JsonPropertyDescription(LACKS) @Nullable String lacks) {}
 
   record OwnRecord(
       Row row,
@@ -202,7 +206,8 @@ public final class ReviewApi {
         lines.size(),
         reviews.retired(list) ? List.of() : reviews.schema(list).attributes(),
         reviews.retired(list) ? List.of() : reviews.schema(list).names(),
-        List.copyOf(rows.apply(lines)));
+        List.copyOf(rows.apply(lines)),
+        list.key().lacks());
   }
 
   /** The record to start from need not pass the filters: it may just have been judged. */
@@ -237,11 +242,8 @@ public final class ReviewApi {
     ReviewFilter filter = ReviewFilter.of(call, list, reviews);
     Optional<Schema> schema =
         reviews.retired(list) ? Optional.empty() : Optional.of(reviews.schema(list));
-    // A blank attribute would pass for an empty one.
-    Map<RecordId, Details> stored =
-        schema.map(Schema::attributes).orElse(List.of()).isEmpty()
-            ? reviews.details(list, EXPORT_PATIENCE).orElse(Map.of())
-            : reviews.requireDetails(list);
+    // A blank cell would pass for an empty value.
+    Map<RecordId, Details> stored = schema.isEmpty() ? Map.of() : reviews.requireDetails(list);
     List<String> features = schema.map(Schema::names).orElse(List.of());
     Found found = reviews.explained(list, EXPORT_PATIENCE);
     Function<Line, Row> whole =
@@ -254,9 +256,10 @@ public final class ReviewApi {
     Review review = review(list, filter, found, lines -> lines.stream().map(whole).toList());
     Reply file = ListExport.of(call, review);
     // The access log is never cut, so it must not get a card's number.
-    String filters = call.query().replaceAll("(^|&)value=[^&]*", "$1value=...");
+    String filters = call.queryWithout(VALUE);
     recorder.exported(call.account(), call.address(), RunFinder.id(list.run()), filters);
-    if (list.previous() != null && review.rows().stream().anyMatch(row -> row.rank() == null)) {
+    if (list.previous() != null
+        && review.rows().stream().anyMatch(row -> row.change() == Comparison.Change.DROPPED)) {
       recorder.exported(call.account(), call.address(), RunFinder.id(list.previous()), filters);
     }
     return file;

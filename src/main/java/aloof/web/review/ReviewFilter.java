@@ -17,9 +17,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which of a list's rows an analyst asks for. */
+/**
+ * Which of a list's rows an analyst asks for.
+ *
+ * @param ownList whether the rest of the bank's own list follows the shared one
+ */
 record ReviewFilter(
-    Optional<String> bank, Selection change, Optional<String> verdict, Optional<Match> match) {
+    Optional<String> bank,
+    Selection change,
+    Optional<String> verdict,
+    Optional<Match> match,
+    boolean ownList) {
   static final Parameter ATTRIBUTE =
       Parameter.optional(
           "attribute", "string", "Only own records in which this attribute has the value.");
@@ -88,20 +96,24 @@ record ReviewFilter(
   static ReviewFilter of(Call call, Compared list, Reviews reviews) {
     List<String> banks =
         list.run().getTally().getBanksList().stream().map(BankTally::getBank).toList();
-    return new ReviewFilter(
-        call.choice(BANK, banks),
-        call.choice(CHANGE, Selection.class).orElse(Selection.LISTED),
-        call.choice(VERDICT, VERDICTS),
-        Match.of(call, list, reviews));
+    Optional<String> bank = call.choice(BANK, banks);
+    Selection change = call.choice(CHANGE, Selection.class).orElse(Selection.LISTED);
+    Optional<String> verdict = call.choice(VERDICT, VERDICTS);
+    Optional<Match> match = Match.of(call, list, reviews);
+    boolean ofOneBank = bank.isPresent() || verdict.isPresent() || match.isPresent();
+    return new ReviewFilter(bank, change, verdict, match, ofOneBank);
+  }
+
+  ReviewFilter withOwnList() {
+    return new ReviewFilter(bank, change, verdict, match, true);
   }
 
   /** The lines that pass the filters other than {@link #change}. */
   List<Line> counted(Compared list, Reviews reviews) {
-    boolean onlyOwn = bank.isPresent() || verdict.isPresent() || match.isPresent();
     Map<RecordId, Details> stored = match.isEmpty() ? Map.of() : reviews.requireDetails(list);
     return list.lines().stream()
         .filter(line -> counts(line, reviews))
-        .filter(line -> onlyOwn || list.ranks().isShared(line))
+        .filter(line -> ownList || list.ranks().isShared(line))
         .filter(
             line ->
                 match.isEmpty()

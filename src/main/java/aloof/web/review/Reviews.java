@@ -1,5 +1,7 @@
 package aloof.web.review;
 
+import static java.util.stream.Collectors.joining;
+
 import aloof.gateway.Gateway;
 import aloof.ledger.Coverage;
 import aloof.ledger.StandingQuestions;
@@ -20,6 +22,7 @@ import aloof.web.review.Explanations.Found;
 import aloof.web.review.ListedRecords.Details;
 import aloof.web.run.RunFinder;
 import aloof.web.state.Verdicts;
+import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -41,17 +44,23 @@ public final class Reviews {
    * shared one, and the lines' ranks count on through it.
    */
   record Compared(
-      RunRecord run, @Nullable RunRecord previous, List<Line> lines, double cutoff, Ranks ranks) {
-    Key key() {
-      return new Key(RunFinder.id(run), Optional.ofNullable(previous).map(RunFinder::id));
-    }
-
+      Key key,
+      RunRecord run,
+      @Nullable RunRecord previous,
+      List<Line> lines,
+      double cutoff,
+      Ranks ranks) {
     long snapshot() {
       return run.getQuestion().getSnapshot();
     }
   }
 
-  record Key(long run, Optional<Long> previous) {}
+  /**
+   * All that a comparison depends on.
+   *
+   * @param lacks which of the two own lists the bank has lost
+   */
+  record Key(long run, Optional<Long> previous, Pseudonyms pseudonyms, @Nullable String lacks) {}
 
   /** A later run can be the better baseline, so one holds for a revision of the history. */
   private record AtRevision(long run, long revision) {}
@@ -94,7 +103,17 @@ public final class Reviews {
             () ->
                 baselines.getUnchecked(
                     new AtRevision(RunFinder.id(run), gateway.history().revision())));
-    return compared.getUnchecked(new Key(RunFinder.id(run), previous.map(RunFinder::id)));
+    String lacks =
+        Stream.concat(Stream.of(run), previous.stream())
+            .filter(gateway.ownLists()::isLost)
+            .map(gateway.ownLists()::whyMissing)
+            .collect(joining(" "));
+    return compared.getUnchecked(
+        new Key(
+            RunFinder.id(run),
+            previous.map(RunFinder::id),
+            gateway.schema().pseudonyms(),
+            Strings.emptyToNull(lacks)));
   }
 
   private RunRecord run(long id) {
@@ -110,6 +129,7 @@ public final class Reviews {
     List<Entry> ownBefore = previous == null ? List.of() : ownList(previous);
     List<String> covered = Coverage.banks(run);
     return new Compared(
+        key,
         run,
         previous,
         Comparison.lines(joined(list, own), previous == null ? null : joined(before, ownBefore))

@@ -187,12 +187,7 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     if (!obstacle.isEmpty()) {
       return refused(call, Stored.parse(StoredVerdict.parser(), obstacle));
     }
-    Marked now =
-        state
-            .verdicts
-            .last(id)
-            .map(this::marked)
-            .orElseGet(() -> new Marked(gateway.schema().format(id), null, 0, 0));
+    Marked now = marked(state.verdicts.outcome(change.getVerdict()));
     return Reply.json(now).tagged(now.revision());
   }
 
@@ -224,6 +219,6 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
         gateway.schema().format(new RecordId(stored.getId())),
         stored.getVerdict().isEmpty() ? null : AnalystVerdict.of(stored),
         Verdicts.revision(stored),
-        stored.getEarlier());
+        Math.max(0, stored.getEarlier()));
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The analysts' verdicts on the bank's own records, with those that they replaced. A verdict
@@ -71,6 +72,25 @@ public final class Verdicts implements StateMachine {
   public synchronized Optional<StoredVerdict> last(RecordId id) {
     List<StoredVerdict> before = past.get(id);
     return of(id).or(() -> before.isEmpty() ? Optional.empty() : Optional.of(before.getLast()));
+  }
+
+  /**
+   * What a change that was taken has stored, or else what it repeated. It is never a colleague's
+   * later verdict, whose revision would let the caller replace that unseen.
+   */
+  public synchronized StoredVerdict outcome(StoredVerdict taken) {
+    List<StoredVerdict> history = history(idOf(taken));
+    return Stream.concat(
+            history.stream()
+                .filter(each -> each.getGap() == taken.getGap() && sameAuthor(each, taken)),
+            history.stream().filter(each -> isRemoval(taken) ? isRemoval(each) : same(each, taken)))
+        .findFirst()
+        .orElseGet(() -> none(idOf(taken)));
+  }
+
+  /** A blank verdict whose revision is 0. */
+  public static StoredVerdict none(RecordId id) {
+    return StoredVerdict.newBuilder().setId(id.bytes()).setEarlier(-1).build();
   }
 
   public static long revision(StoredVerdict verdict) {

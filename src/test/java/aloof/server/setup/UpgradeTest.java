@@ -1,6 +1,5 @@
 package aloof.server.setup;
 
-import aloof.testing.Eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +8,7 @@ import aloof.model.Schema;
 import aloof.proto.ProcessEntry;
 import aloof.server.process.Configs;
 import aloof.server.setup.ConsortiumPlan.Machine;
+import aloof.testing.Eventually;
 import aloof.testing.Https;
 import aloof.testing.TestCluster;
 import com.google.common.collect.Lists;

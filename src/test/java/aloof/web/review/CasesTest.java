@@ -19,6 +19,7 @@ import aloof.web.Http;
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ class CasesTest {
   @TempDir static Path dir;
   private static TestCluster cluster;
   private static Http ana;
+  private static String withOwnList;
 
   /** With a right check digit. */
   private static String id(int row) {
@@ -192,6 +194,13 @@ class CasesTest {
             .exits(2)
             .err()
             .contains("first load"));
+  }
+
+  @Test
+  @Order(1)
+  void noSpellingOfAFilterPutsItsValueIntoTheAccessLog() {
+    ana.get(LIST + "/export?attribute=card&v%61lue=Secret").is(200);
+    assertFalse(ana.get("/v1/access-log?action=export").ok().toString().contains("Secret"));
   }
 
   @Test
@@ -356,6 +365,41 @@ class CasesTest {
   }
 
   @Test
+  @Order(6)
+  void casesCoverTheBanksOwnList() {
+    JsonNode run = cluster.run("run", "--top", 1, "--per-bank", 30, "--json").ok().json();
+    withOwnList = "/v1/results/" + run.path("run").asString();
+    JsonNode cases = ana.get(withOwnList + "/cases?by=merchant").ok();
+    assertEquals(
+        30 - cases.path("withoutValue").asInt(),
+        cases.findValues("records").stream().mapToInt(JsonNode::asInt).sum());
+    assertFalse(cases.has("lacks"));
+  }
+
+  @Test
+  @Order(6)
+  void anExportWaitsForValuesAlsoWithoutAttributes(@TempDir Path folder) throws IOException {
+    try (TestCluster plain = TestCluster.start(folder, 1, 1, "--features", 1)) {
+      Http admin = Http.admin(plain, "bank-01");
+      admin.send("POST", "/v1/loads", "id,f0\n1,1\n2,2\n3,9\n").ok();
+      plain.run("run", "--top", 1, "--neighbors", 1).ok();
+      plain.kill("bank-01-node-01");
+      Files.move(plain.dataDir("bank-01-node-01").resolve("pieces"), folder.resolve("away"));
+      plain.local().start("bank-01-node-01");
+      Eventually.holds("the list", () -> servesTheList(admin));
+      admin.get(LIST + "/export").is(503);
+    }
+  }
+
+  private static boolean servesTheList(Http http) {
+    try {
+      return http.get(LIST).status() == 200;
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  @Test
   @Order(7)
   void anEmptiedBankDoesNotGoOnWithItsOwnIds() throws IOException {
     cluster.wipe("bank-01-node-01");
@@ -373,6 +417,8 @@ class CasesTest {
     Http admin = Http.admin(cluster, "bank-01");
     assertFalse(admin.get(LIST + "/export?format=json").ok().path("rows").isEmpty());
     admin.get(LIST + "/cases?by=merchant").is(409);
+    assertTrue(admin.get(withOwnList + "/review").ok().path("lacks").asString("").contains("lost"));
+    assertTrue(admin.get(withOwnList + "/export").is(200).text().contains("lost its own list"));
   }
 
   @Test
@@ -380,6 +426,9 @@ class CasesTest {
   void aNewKeyLeavesTheIdsOfEarlierListsAlone() {
     cluster.wipe("bank-02-node-01");
     cluster.up();
+    Eventually.holds(
+        "a look before the key",
+        () -> Http.admin(cluster, "bank-02").get(LIST + "/review").status() == 200);
     cluster.run("pseudonyms", "--bank", "bank-02", "--on").ok();
 
     JsonNode listed = cluster.run("results", "--run", 1, "--json").ok().json().path("outliers");

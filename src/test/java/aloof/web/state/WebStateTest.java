@@ -234,6 +234,17 @@ class WebStateTest {
     assertTrue(accepts(verdicts, based("Ana", "benign", "", 31)));
   }
 
+  @Test
+  void aChangesOutcomeIsItsOwnWhateverCameAfter() {
+    Verdicts verdicts = new Verdicts();
+    var first = skipping(70, based("Ana", "fraud", "", 0));
+    var repeat = skipping(50, based("Ana", "fraud", "", 0));
+    assertTrue(accepts(verdicts, first) && accepts(verdicts, repeat));
+    assertTrue(accepts(verdicts, skipping(30, based("Bo", "benign", "", 71))));
+    assertEquals(71, Verdicts.revision(verdicts.outcome(first.getVerdict())));
+    assertEquals(71, Verdicts.revision(verdicts.outcome(repeat.getVerdict())));
+  }
+
   private static VerdictChange.Builder skipping(long gap, VerdictChange.Builder change) {
     change.getVerdictBuilder().setGap(gap);
     return change;
