@@ -79,7 +79,11 @@ class LargeLoadTest {
       Aloof.run(
               "generate", "planted", "--records", 20011, "--banks", 1, "--next-night", "--out", out)
           .ok();
-      var receipt = cluster.run("ingest", "--bank", "bank-01", out, "--json").ok().json();
+      var receipt =
+          cluster
+              .run("ingest", "--bank", "bank-01", out, "--accept-stripping", "--json")
+              .ok()
+              .json();
       assertEquals(20011, receipt.get("replaced").asInt());
       var fromFiles = cluster.run("run", "--top", 100, "--json").ok().json();
       assertEquals(20011, fromFiles.get("records").asInt());
