@@ -1,6 +1,7 @@
 package aloof.web.review;
 
 import aloof.ledger.StandingQuestions;
+import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -63,8 +64,11 @@ public final class Explanations {
     }
   }
 
+  /** What a list's own ids depend on beside the list. Both change when the bank loses its data. */
+  record OwnIds(Pseudonyms pseudonyms, boolean ownListLost) {}
+
   /** A snapshot's records never change, so runs with the same list share one search. */
-  private record Key(long snapshot, StandingQuestion question, String digest) {}
+  private record Key(long snapshot, StandingQuestion question, String digest, OwnIds own) {}
 
   private final Explainer explainer;
   private final Semaphore lookups = new Semaphore(LOOKUPS_AT_ONCE);
@@ -76,9 +80,10 @@ public final class Explanations {
   }
 
   /** Starts the search if need be, and waits for it no longer than {@code patience}. */
-  Found ofList(RunRecord run, Supplier<List<RecordId>> ownIds, Duration patience) {
+  Found ofList(RunRecord run, OwnIds own, Supplier<List<RecordId>> ownIds, Duration patience) {
     Question question = run.getQuestion();
-    Key key = new Key(question.getSnapshot(), StandingQuestions.whole(question), run.getDigest());
+    Key key =
+        new Key(question.getSnapshot(), StandingQuestions.whole(question), run.getDigest(), own);
     return searches
         .get(key, () -> search(question, ownIds.get().stream().limit(PER_LIST).toList()), patience)
         .orElse(Found.PENDING);

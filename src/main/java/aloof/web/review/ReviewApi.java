@@ -94,8 +94,7 @@ public final class ReviewApi {
 
   /** All that a page of rows depends on. */
   private record PageKey(
-      long run,
-      long previous,
+      Reviews.Key list,
       ReviewFilter filter,
       int offset,
       int limit,
@@ -159,11 +158,9 @@ public final class ReviewApi {
     ReviewFilter filter = ReviewFilter.of(call, list, reviews);
     Found found = reviews.explained(list, Duration.ZERO);
     Optional<Map<RecordId, Details>> details = reviews.details(list, RECORD_PATIENCE);
-    long previous = list.previous() == null ? 0 : RunFinder.id(list.previous());
     return pages.get(
         new PageKey(
-            RunFinder.id(list.run()),
-            previous,
+            list.key(),
             filter,
             call.offset(),
             call.limit(),

@@ -175,7 +175,10 @@ public final class Reviews {
               + (gateway.history().isGone(list.snapshot()) ? " has been retired." : " is lost."));
     }
     return explanations.ofList(
-        list.run(), () -> ownListed(list).stream().map(Entry::id).toList(), patience);
+        list.run(),
+        new Explanations.OwnIds(list.key().pseudonyms(), gateway.ownLists().isLost(list.run())),
+        () -> ownListed(list).stream().map(Entry::id).toList(),
+        patience);
   }
 
   /** Of the list's own records, also the dropped ones. Empty if they can't be had in time. */

@@ -3,6 +3,7 @@ package aloof.web.review;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.Explanation;
@@ -24,6 +25,7 @@ class ExplanationsTest {
   private final Explanations explanations = new Explanations(this::explain, member);
   private boolean failing;
   private int searches;
+  private Explanations.OwnIds own = new Explanations.OwnIds(Pseudonyms.NONE, true);
 
   private List<Explanation> explain(Question question, List<RecordId> ids) {
     searches++;
@@ -45,7 +47,7 @@ class ExplanationsTest {
             .setQuestion(Question.newBuilder().setRun(run).setSnapshot(snapshot))
             .build();
     var found =
-        member.fork("read", () -> explanations.ofList(list, () -> List.of(ID), Duration.ZERO));
+        member.fork("read", () -> explanations.ofList(list, own, () -> List.of(ID), Duration.ZERO));
     assertTrue(simulation.runUntil(found::isDone, Duration.ofSeconds(1)));
     return found.join();
   }
@@ -71,6 +73,14 @@ class ExplanationsTest {
     }
     assertTrue(LongStream.rangeClosed(1, lists).allMatch(run -> read(run, run).ready()));
     assertEquals(lists, searches);
+  }
+
+  @Test
+  void anOwnListThatHasComeBackIsSearchedFor() {
+    read(1);
+    simulation.runFor(SEARCH.multipliedBy(2));
+    own = new Explanations.OwnIds(Pseudonyms.NONE, false);
+    assertEquals(Explanations.State.PENDING, read(1).state());
   }
 
   @Test
