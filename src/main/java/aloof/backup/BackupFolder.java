@@ -5,6 +5,7 @@ import aloof.proto.BackupManifest;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.raft.Checksummed;
+import aloof.raft.DeviceReads;
 import aloof.raft.ratis.BackupService;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.piece.Damage;
@@ -113,7 +114,7 @@ record BackupFolder(Path dir) {
 
   private static ByteString read(Path file) {
     try {
-      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file));
+      return UnsafeByteOperations.unsafeWrap(DeviceReads.readAll(file));
     } catch (NoSuchFileException _) {
       throw new Refusal("The backup is damaged: " + file + " is missing.");
     } catch (IOException e) {

@@ -10,11 +10,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.PieceFile;
+import aloof.testing.DeviceBytes;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.StringReader;
 import java.lang.foreign.Arena;
 import java.lang.reflect.InvocationHandler;
 import java.nio.channels.FileChannel;
@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
@@ -199,20 +198,12 @@ class PieceStoreTest {
   @Test
   void aScrubReadsTheDeviceThoughTheFileIsMapped() throws IOException {
     store.evict(name);
-    long uncached = bytesFromDevices();
+    long uncached = DeviceBytes.read();
     assertEquals(ROWS - 1, last(store.open(name)));
-    long cached = bytesFromDevices();
+    long cached = DeviceBytes.read();
     assumeTrue(cached > uncached, "The folder is on no device.");
     assertEquals(file.getBytes().size(), store.scrub(name));
-    assertTrue(bytesFromDevices() - cached >= file.getBytes().size());
-  }
-
-  private static long bytesFromDevices() throws IOException {
-    Path counts = Path.of("/proc/thread-self/io");
-    assumeTrue(Files.isReadable(counts), "The system counts no reads.");
-    var fields = new Properties();
-    fields.load(new StringReader(Files.readString(counts)));
-    return Long.parseLong(fields.getProperty("read_bytes"));
+    assertTrue(DeviceBytes.read() - cached >= file.getBytes().size());
   }
 
   @Test
