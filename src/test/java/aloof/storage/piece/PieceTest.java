@@ -10,6 +10,7 @@ import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.PieceFile;
+import aloof.testing.KnownBug;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -143,6 +144,18 @@ class PieceTest {
         }
       }
     }
+  }
+
+  @Test
+  @KnownBug("disks-misplaced-block-changes-the-list")
+  void anotherPiecesRowIsNoticedInFormat2() throws IOException {
+    Schema schema = Schema.numbered(3, false);
+    PieceFile file = asWrittenBefore(TestPieces.encode(schema, rows(schema, 9, false)), false, 2);
+    PieceShape shape = TestPieces.open(file).shape();
+    byte[] bytes = file.getBytes().toByteArray();
+    bytes[shape.values()]++;
+    shape.writeRowChecks(bytes, 0, 1);
+    assertThrows(Damage.class, TestPieces.open(file, bytes)::verify);
   }
 
   /** Release 0.4.0's or 0.5.0's file of the same rows. */
