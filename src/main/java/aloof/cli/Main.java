@@ -38,6 +38,12 @@ public final class Main {
   }
 
   static int execute(String... args) {
+    // The JVM puts this in place of bytes that it can't decode, and a query would match other rows.
+    if (Stream.of(args).anyMatch(word -> word.indexOf('\ufffd') >= 0)) {
+      System.err.println(
+          "An argument is not text in this locale's encoding. Set LC_ALL to the locale that it was written in.");
+      return ExitCodes.BAD_INPUT;
+    }
     CommandLine line = new CommandLine(new Main());
     List<Class<?>> commands =
         Stream.of(

@@ -129,4 +129,15 @@ class LauncherTest {
     String said = shell("bash \"$BUILD/aloof\" --version > /dev/full").join().exits(1).err();
     assertTrue(said.contains("The output is cut short"), said);
   }
+
+  @Test
+  void anArgumentIsReadWholeBesideAMissingLocaleOrRefused() {
+    String script =
+        """
+        unset LC_ALL LC_CTYPE
+        LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8 bash "$BUILD/aloof" schema g$'%s'ltig.csv
+        """;
+    assertTrue(shell(script.formatted("\\xc3\\xbc")).join().exits(2).err().contains("gültig"));
+    assertTrue(shell(script.formatted("\\xfc")).join().exits(2).err().contains("LC_ALL"));
+  }
 }
