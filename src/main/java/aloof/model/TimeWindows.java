@@ -6,6 +6,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,16 @@ public final class TimeWindows {
 
   /** ISO 8601: a time with an offset, or a date, which begins at midnight UTC. */
   public static Instant parse(String time) {
+    return parse(time, ZoneOffset.UTC);
+  }
+
+  /** The same with the zone in which a date begins. */
+  public static Instant parse(String time, ZoneId zone) {
     try {
       OffsetDateTime parsed =
           time.contains("T")
               ? OffsetDateTime.parse(time)
-              : LocalDate.parse(time).atStartOfDay().atOffset(ZoneOffset.UTC);
+              : LocalDate.parse(time).atStartOfDay(zone).toOffsetDateTime();
       if (parsed.getYear() >= 1 && parsed.getYear() <= 9999) {
         return parsed.toInstant();
       }

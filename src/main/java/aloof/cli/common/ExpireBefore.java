@@ -5,6 +5,8 @@ import aloof.model.TimeWindows;
 import aloof.proto.LoadReceipt;
 import aloof.storage.load.BankClient;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -13,7 +15,12 @@ public record ExpireBefore(Instant time) {
   private static final String UNDO = " For a day, aloof undo brings them back.";
 
   public static ExpireBefore parse(String text) {
-    Instant time = TimeWindows.parse(text);
+    return parse(text, ZoneOffset.UTC);
+  }
+
+  /** A date begins in this zone, as those of a load's rows do. */
+  public static ExpireBefore parse(String text, ZoneId zone) {
+    Instant time = TimeWindows.parse(text, zone);
     if (time.isAfter(Instant.now())) {
       throw new Refusal("The time " + text + " is in the future.");
     }

@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -92,8 +94,10 @@ abstract class LoadCommand implements Runnable {
   @Nullable SqlFlags sql;
 
   private final Supplier<ClusterFolder> opened = Suppliers.memoize(() -> cluster.open());
+  private ZoneId zone = ZoneOffset.UTC;
 
   void loadSource(LoadOptions options) {
+    zone = options.read().zone();
     if (waitFor != null && (files == null) != (sql == null)) {
       // So that a mistake shows before the wait. The day may begin during it.
       var _ = expiry();
@@ -167,7 +171,7 @@ abstract class LoadCommand implements Runnable {
     if (expireBefore != null && ifMatch.isGiven()) {
       throw new Refusal("--if-match guards one change. Give the expiry a command of its own.");
     }
-    return expireBefore == null ? null : ExpireBefore.parse(expireBefore);
+    return expireBefore == null ? null : ExpireBefore.parse(expireBefore, zone);
   }
 
   private String expire(ClusterFolder folder, ExpireBefore expiry, LoadReceipt load) {

@@ -163,6 +163,7 @@ class StoreCommandsTest {
                       "--cluster=" + started.dir(),
                       "--bank=bank-01",
                       "--time-column=at",
+                      "--time-zone=Asia/Tokyo",
                       "--wait-for=" + day.resolve("_SUCCESS"),
                       expiry,
                       day.toString()))
