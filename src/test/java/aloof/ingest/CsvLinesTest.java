@@ -216,4 +216,13 @@ class CsvLinesTest {
     Path file = Files.writeString(dir.resolve("joined.csv"), export.repeat(2).formatted(1, 2));
     assertEquals(List.of("1:[1.0, 2.0]", "2:[1.0, 2.0]"), Scanned.of(AB, file).rows);
   }
+
+  @Test
+  void rowNamesDoNotPassForATrailingSeparator() throws IOException {
+    assertRefused(
+        "row names", () -> withRejects(AB, "id,a,b,note\n\"1\",1001,1.5,3,\n\"2\",1002,,5,\n"));
+    assertRefused("row names", () -> withRejects(TEXT, "a,b,id,note\n1,2,3,k1,\n2,4,5,k2,\n"));
+    assertEquals(RECORDS, withRejects(AB, "id,a,b,note\n1,2,3,late,\n2,4,5,,\n"));
+    assertEquals(RECORDS, withRejects(AB, "id,a,b,note\n1,2,3,,\n2,4,5,,\n"));
+  }
 }

@@ -1,11 +1,13 @@
 package aloof.ingest.csv;
 
 import aloof.ingest.table.NumberText;
+import aloof.ingest.table.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,43 @@ record CsvShape(
       }
     }
     return null;
+  }
+
+  /**
+   * R writes a row's name first, with no cell in the header. If the last column is empty, that
+   * looks like a trailing separator, unless the rows make no records when read from their second
+   * field.
+   */
+  CsvRows.@Nullable Break rowNames(CsvRows rows) {
+    if (width != columns.header.size() + 1) {
+      return null;
+    }
+    int[] held =
+        IntStream.range(0, rows.rows())
+            .filter(row -> holds(rows, row))
+            .limit(ENOUGH_PROOFS)
+            .toArray();
+    IntFunction<List<String>> shifted =
+        column -> IntStream.of(held).mapToObj(row -> rows.text(row, column + 1)).toList();
+    boolean records =
+        shifted.apply(columns.id).stream().allMatch(this::couldBeId)
+            && IntStream.of(columns.values).mapToObj(shifted).allMatch(CsvShape::couldBeFeature);
+    return records
+        ? new CsvRows.Break(
+            rows.line(held[0]),
+            "the rows have one field more than the header, which may be the first or the last; export them without row names or trailing separators")
+        : null;
+  }
+
+  private boolean couldBeId(String cell) {
+    return columns.textIds() ? !cell.isEmpty() : cell.matches("-?\\d+(e\\+\\d+)?");
+  }
+
+  private static boolean couldBeFeature(List<String> cells) {
+    List<String> filled = cells.stream().filter(cell -> !Values.isEmpty(cell)).toList();
+    return !filled.isEmpty()
+        && filled.stream()
+            .allMatch(cell -> NumberText.isNumber(cell) || cell.matches("TRUE|FALSE"));
   }
 
   /** The mark that most of the first telling cells prove. */

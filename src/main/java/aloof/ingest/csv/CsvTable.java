@@ -167,11 +167,13 @@ public final class CsvTable implements Table {
     if (chunk.rows() == 0 && ++blankChunks > MAX_BLANK_CHUNKS) {
       throw new Refusal(file + " has more than 64 million characters of blank lines.");
     }
-    if (shape == null && chunk.rows() > 0) {
+    boolean isFirst = shape == null;
+    if (isFirst && chunk.rows() > 0) {
       shape = CsvShape.of(columns, dialect.separator(), chunk, wanted, givenSpelling);
     }
     if (shape != null) {
       refuse(shape.contradiction(chunk), linesRead);
+      refuse(isFirst ? shape.rowNames(chunk) : null, linesRead);
     }
     List<RowBlock> blocks = new ArrayList<>();
     int step = Table.blockRows(columns.header.size());
