@@ -523,12 +523,10 @@ final class Decoder {
     }
   }
 
-  /**
-   * A text or count that could be read is respelled: without its format, day and month may swap.
-   */
+  /** A time that could be read is respelled, so that it needs neither its format nor its zone. */
   private String timeText(@Nullable Object cell) {
     try {
-      long millis = cell instanceof String || cell instanceof Number ? millis(cell) : Batch.NO_TIME;
+      long millis = millis(cell);
       return millis == Batch.NO_TIME ? text(cell) : Instant.ofEpochMilli(millis).toString();
     } catch (BadCell _) {
       return text(cell);

@@ -18,6 +18,9 @@ import java.util.UUID;
  * @param path where to write
  */
 record DraftFile(Path target, Path path) {
+  /** Matches the name of one that a killed process has left. */
+  static final String NAMES = "\\.[\\p{XDigit}-]{36}\\.draft";
+
   static DraftFile of(Path file) throws IOException {
     boolean exists = Files.exists(file);
     if (exists && !Files.isRegularFile(file)) {
@@ -26,6 +29,7 @@ record DraftFile(Path target, Path path) {
     }
     Path target = exists ? file.toRealPath() : file.toAbsolutePath();
     Path draft = Files.createFile(target.resolveSibling("." + UUID.randomUUID() + ".draft"));
+    draft.toFile().deleteOnExit();
     if (exists) {
       Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(target));
     }

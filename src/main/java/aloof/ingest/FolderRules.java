@@ -25,7 +25,8 @@ final class FolderRules {
       Pattern.compile(
           "_SUCCESS|_(common_)?metadata|_(started|committed)_\\w+|.*\\.crc|(.*\\.csv|[\\p{XDigit}-]{36})\\.metadata"
               + "|.*_\\$folder\\$|\\.DS_Store|\\._.*|__MACOSX|Thumbs\\.db|desktop\\.ini|\\.git\\w*|\\.keep"
-              + "|\\.ipynb_checkpoints|\\.~lock\\..*|~\\$.*|planted(-[\\w.-]+)?\\.txt");
+              + "|\\.ipynb_checkpoints|\\.~lock\\..*|~\\$.*|planted(-[\\w.-]+)?\\.txt|"
+              + DraftFile.NAMES);
 
   private static final Pattern ABOUT_DATA =
       Pattern.compile("(?i)(readme|licen[cs]e)(\\.(txt|json))?|.*\\.md");

@@ -208,4 +208,11 @@ class FoldersTest {
       scan.read(new InputFiles(List.of(file)), new Scanned());
     }
   }
+
+  @Test
+  void aKilledLoadsDraftOfRejectsIsNoData() throws IOException {
+    write("a.csv", ROW);
+    Files.writeString(DraftFile.of(dir.resolve("rejects.csv")).path(), ROW);
+    assertEquals(1, Scanned.of(AB, dir).rows.size());
+  }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -528,5 +529,34 @@ class PostgresTest extends ServerCases {
     } finally {
       database.execute("GRANT SELECT ON pg_locks TO PUBLIC");
     }
+  }
+
+  @Test
+  void aLinkInAFunctionMayHideRows() throws SQLException {
+    String server =
+        "host=127.0.0.1 port=%s dbname=postgres sslmode=disable user=feed password='%s'"
+            .formatted(database.port, TestDatabase.PASSWORD.replaceAll("['\\\\]", "\\\\$0"));
+    database.execute(
+        "CREATE EXTENSION IF NOT EXISTS dblink",
+        "CREATE FUNCTION linked() RETURNS TABLE (id int, a real, b real) LANGUAGE plpgsql AS $f$ BEGIN RETURN QUERY SELECT * FROM dblink('%s', 'SELECT 1, 1, 2') AS far (i int, x real, y real); END $f$"
+            .formatted(server.replace("'", "''")));
+    assertCompletesADayOnlyIfMeant(TestDatabase.at(database.url()), "linked()", "foreign table", 1);
+  }
+
+  @Test
+  void aMendedRejectKeepsTheZoneOfItsTypedTime() throws Exception {
+    Path file = dir.resolve("rejects.csv");
+    String sql = "SELECT 1 id, 'BAD' a, 2 b, timestamp '2026-12-01 21:30' AS t";
+    var local = options("timeColumn", "t", "timeZone", "America/New_York");
+    try (var scan = new Scan(AB, false, local, file, _ -> {});
+        var table =
+            new SqlTable(
+                new SqlSource(TestDatabase.at(database.url()), sql, SqlSource.Feed.NONE), "id")) {
+      scan.read(table, new Scanned());
+    }
+    Files.writeString(file, Files.readString(file).replace("BAD", "1"));
+    assertEquals(
+        List.of(Instant.parse("2026-12-02T02:30:00Z").toEpochMilli()),
+        Scanned.of(AB, file, options("timeColumn", "t")).times);
   }
 }

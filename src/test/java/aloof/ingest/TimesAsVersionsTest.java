@@ -2,9 +2,13 @@ package aloof.ingest;
 
 import static aloof.ingest.Scanned.options;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ingest.table.BadCell;
 import aloof.ingest.table.Listener;
+import aloof.ingest.table.NumberText;
+import aloof.ingest.table.VersionCells;
 import aloof.storage.piece.Version;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,5 +71,14 @@ class TimesAsVersionsTest {
     assertEquals(
         List.of(Version.of(202603091000L)),
         versions("id,a,b,at\n1,2,3,202603091000\n", "yyyyMMddHHmm"));
+  }
+
+  @Test
+  void javasSpellingOfAFloatLacksOnlyZeros() {
+    assertEquals(Version.of(23_456_780), VersionCells.read("2.345678E7", NumberText.UNKNOWN));
+    for (String rounded :
+        List.of("2.34568E+07", "2.34568e+07", "2.345678E17", "9.007199254740992E15")) {
+      assertThrows(BadCell.class, () -> VersionCells.read(rounded, NumberText.UNKNOWN));
+    }
   }
 }

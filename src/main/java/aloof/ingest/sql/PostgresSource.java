@@ -86,6 +86,8 @@ final class PostgresSource {
       WHERE relkind = 'v' AND (word.space = nspname OR word.space = '' AND pg_table_is_visible(found.oid))
       """;
 
+  private static final String FOREIGN = "it reads a foreign table, whose server may hide rows";
+
   private final Connection connection;
   private final String query;
   private final JsonNode plan;
@@ -128,10 +130,11 @@ final class PostgresSource {
         || (seesLocks
             && first("SELECT 1 FROM (" + LOCKED + ") now WHERE type = 'foreign table'")
                 .isPresent())) {
-      return Optional.of("it reads a foreign table, whose server may hide rows");
+      return Optional.of(FOREIGN);
     }
-    if (choosesByReader()) {
-      return Optional.of("it chooses rows by the user or the session's settings");
+    Optional<String> defined = hidingByDefinition();
+    if (defined.isPresent()) {
+      return defined;
     }
     return plan.findParents("Function Name").stream()
         .filter(call -> !seesLocks && !call.path("Schema").asString("").equals("pg_catalog"))
@@ -143,22 +146,25 @@ final class PostgresSource {
    * Follows the query into its views and functions, since the plan lacks the conditions that were
    * folded, or pruned with their partitions. The plan serves a role that may not read definitions.
    */
-  private boolean choosesByReader() throws SQLException {
+  private Optional<String> hidingByDefinition() throws SQLException {
     Set<SqlName> seen = new HashSet<>();
     String sql = query + " " + conditions(plan, false).collect(Collectors.joining(" "));
     while (!sql.isBlank()) {
       if (READER.matcher(STRING.matcher(sql).replaceAll(" ")).find()) {
-        return true;
+        return Optional.of("it chooses rows by the user or the session's settings");
       }
       List<SqlName> names =
           SqlName.allIn(STRING.matcher(sql).replaceAll(" $1"), PostgresSource::folded).stream()
               .filter(seen::add)
               .toList();
       List<SqlName> calls = names.stream().filter(SqlName::called).toList();
+      if (calls.stream().anyMatch(call -> call.name().matches("dblink(_fetch|_get_result)?"))) {
+        return Optional.of(FOREIGN);
+      }
       sql =
           definitions(FUNCTIONS, "pg_proc", calls) + " " + definitions(VIEWS, "pg_rewrite", names);
     }
-    return false;
+    return Optional.empty();
   }
 
   private static String folded(String name) {

@@ -22,6 +22,9 @@ public final class VersionCells {
   /** A position in PostgreSQL's log, such as 16/B374D848. */
   private static final Pattern LSN = Pattern.compile("(\\p{XDigit}{1,7})/(\\p{XDigit}{1,8})");
 
+  /** Unlike a spreadsheet's 2.3E+07, it leaves out only final zeros. */
+  private static final Pattern JAVA_FLOAT = Pattern.compile("\\d\\.\\d{1,16}E\\d\\d?");
+
   private VersionCells() {}
 
   public static Version read(@Nullable Object cell, NumberText spelling) {
@@ -73,6 +76,9 @@ public final class VersionCells {
     }
     if (text.indexOf(':') < 0 && NumberText.isNumber(text)) {
       var number = new BigDecimal(spelling.plain(text));
+      if (JAVA_FLOAT.matcher(text).matches()) {
+        return ofFloat(number.doubleValue(), 0x1p53);
+      }
       if (number.scale() < 0) {
         throw rounded();
       }
