@@ -1,5 +1,7 @@
 # A dry run ignores its key
 
+Open.
+
 **Found by** the tester of clients, a model.
 
 **Showed as** Other rows under a used `--key` pass `--dry-run`, and the load then refuses them. Nothing is lost.

@@ -153,8 +153,10 @@ final class Manifest {
       return;
     }
     isNoTable = text.lines().allMatch(CHECKSUM_LINE.asMatchPredicate());
-    if (kind == Kind.CHECKSUMS && HEX.matcher(text).matches()) {
-      checksums.add(new Checksum(file, Path.of(subject()), text));
+    // md5sum calls its standard input "-".
+    String bare = text.replaceFirst(" [ *]-$", "");
+    if (kind == Kind.CHECKSUMS && HEX.matcher(bare).matches()) {
+      checksums.add(new Checksum(file, Path.of(subject()), bare));
     }
     text.lines().map(String::strip).forEach(this::addLine);
   }

@@ -29,7 +29,10 @@ public final class CardNumber {
   /** Whether it could be one whose check digit a spreadsheet has zeroed. The rest gives that. */
   public static boolean couldBeCut(String id) {
     String digits = digits(id);
-    return digits.endsWith("0") && CUT.matcher(digits).matches();
+    // It leaves alone what is no number, such as an order with its item: 4500001234-000010.
+    return digits.endsWith("0")
+        && CUT.matcher(digits).matches()
+        && PUNCTUATION.trimFrom(id).matches("[\\d.,eE+]+");
   }
 
   /** Without what exports and people add: guards, quotes, separators, padding and decimals. */

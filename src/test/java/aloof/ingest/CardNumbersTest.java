@@ -2,6 +2,7 @@ package aloof.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.CardNumber;
@@ -98,6 +99,7 @@ class CardNumbersTest {
   void norDoesAnExponentOrAZeroedCheckDigit() {
     assertTrue(CardNumber.couldBe("4.111111111111111E15"));
     assertTrue(CardNumber.couldBe("5.1051051051051e+15"));
+    assertFalse(CardNumber.couldBeCut("4500001234-000010"));
     Stream<?> zeroed = LongStream.range(0, 10).mapToObj(n -> 4_111_111_111_111_100L + 10 * n);
     Scanned.assertRefused("card numbers", () -> scan(Scanned.TEXT, zeroed));
   }

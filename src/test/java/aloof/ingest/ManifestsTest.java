@@ -199,6 +199,7 @@ class ManifestsTest {
           checksums.txt | SHA-1 | a.csv,%s
           MD5SUMS | MD5 | MD5 (a.csv) = %s
           a.csv.md5 | MD5 | %s
+          a.csv.md5 | MD5 | %s  -
           checksums.json | SHA-256 | {"a.csv": "%s"}
           manifest.json | SHA-256 | {"files": [{"path": "a.csv", "sha256": "%s"}]}
           """)
