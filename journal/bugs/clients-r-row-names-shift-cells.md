@@ -10,4 +10,4 @@
 
 **Test** `CsvLinesTest.rowNamesDoNotPassForATrailingSeparator`, which failed before the fix.
 
-**Cost** A file with trailing separators is refused if it makes sense both ways. If the empty last column is itself a feature, the file still looks like any with trailing separators, and is misread.
+**Cost** A file with trailing separators is refused if it makes sense both ways. If the empty last column is itself a feature, the file still looks like any with trailing separators, and is misread. So is such a file under `aloof delete`: a first form checked that too, and refused a sound file of an older test. Both stay open.

@@ -94,7 +94,8 @@ record CsvShape(
    * field.
    */
   CsvRows.@Nullable Break rowNames(CsvRows rows) {
-    if (width != columns.header.size() + 1) {
+    // Ids alone show too little, since any column of numbers could hold them.
+    if (width != columns.header.size() + 1 || columns.values.length == 0) {
       return null;
     }
     int[] held =
