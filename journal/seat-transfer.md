@@ -37,13 +37,13 @@ is then an old disk like any other, and must hear from everyone.
 | The leaving member | The successor starts empty, and gets its floor and log from those who stay |
 | The successor | Those who stay are a majority, and the seat is handed on later |
 
-If the leaving member falls silent and another has restarted too, the named successor waits for the leaving one, since that may
+If the leaving member falls silent, another has restarted, and none has applied the handover, the named successor waits for the leaving one, since that may
 have the only copy. Starting it, even empty, ends the wait.
 
 ## What is left
 
 - A member that restarts after it has left offers nothing. That is its failure, so losing a second disk in the same seconds is past the promise.
-- A moved coordinator or gateway has no successor until the operator starts it. The group has one member fewer until then.
+- A moved coordinator or gateway has no successor until the operator starts it. The group has one member fewer until then, and [the loss remains possible](bugs/move-drops-a-committed-load.md).
 - A lead said that a wiped follower's old acknowledgement still counts among five, since the leader keeps its match index. It does count, and
   that is safe: the leader had the entry when the follower took its floor, so the follower votes for no log without it. It is the same as a wipe just after the commit.
 

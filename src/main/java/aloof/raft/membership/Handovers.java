@@ -26,6 +26,11 @@ public final class Handovers implements StateMachine {
     return founding;
   }
 
+  /** That of the last seating in this member's own log. */
+  public long version() {
+    return applied.getVersion();
+  }
+
   /**
    * Whether the log has its seating from a former copy or an earlier release, so that the members
    * still find each other by their configs.

@@ -43,6 +43,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 .setSlow(isSlow())
                 .setMissesLeader(leaderWatch.missesLeader())
                 .setFounding(handovers.founding())
+                .setSeating(handovers.version())
                 .build());
     peers.serve(endpoint, MemberCalls.READ, _ -> readPoint());
     peers.serve(
@@ -182,8 +184,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         .map(standing -> standing.toBuilder().setFounding(handovers.founding()).build());
   }
 
-  boolean othersVote() {
-    return peers.others().stream().allMatch(this::votes);
+  /**
+   * Whether the others hold what this seat's former holder had acknowledged. If they all still
+   * vote, they have forgotten nothing. One that has applied the handover has every entry before it.
+   */
+  boolean othersHaveTheLog() {
+    long since = config.holder().getSince();
+    return peers.others().stream().allMatch(this::votes)
+        || peers.others().stream().anyMatch(seat -> says(seat, it -> it.getSeating() >= since));
   }
 
   private void watchLeader() {
@@ -345,10 +353,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private boolean votes(int seat) {
+    return seat == config.seat() ? voting() : says(seat, RaftStanding::getVoting);
+  }
+
+  private boolean says(int seat, Predicate<RaftStanding> state) {
     try {
-      return seat == config.seat()
-          ? voting()
-          : scheduler.join(peers.standing(seat, ATTEMPT)).getVoting();
+      return state.test(scheduler.join(peers.standing(seat, ATTEMPT)));
     } catch (Unavailable _) {
       return false;
     }

@@ -134,8 +134,7 @@ public final class SeatTransfer {
       } catch (Unavailable | Refusal | IOException e) {
         LOG.log(WARNING, "The seat's log can't be had from " + from + ": " + e.getMessage());
       }
-      // Members that still vote have forgotten nothing, and each promise has a witness among them.
-      if (!named || log.othersVote() || !config.isSeatedIn(seats.current())) {
+      if (!named || log.othersHaveTheLog() || !config.isSeatedIn(seats.current())) {
         return;
       }
       scheduler.sleep(PAUSE);

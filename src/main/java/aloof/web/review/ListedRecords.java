@@ -1,6 +1,7 @@
 package aloof.web.review;
 
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
@@ -85,10 +86,20 @@ public final class ListedRecords {
     fetches.forget(key -> retired.test(key.snapshot));
   }
 
+  /** A pseudonym under a lost key can be too long for an id. */
+  private static boolean canStore(Schema schema, RecordId id) {
+    try {
+      return schema.parseId(schema.format(id)).equals(id);
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
   Map<RecordId, Details> fetch(long snapshot, List<RecordId> ids, List<String> features) {
     Schema schema = bank.schema();
     Map<RecordId, Details> details = new HashMap<>();
-    for (List<RecordId> some : Lists.partition(ids, IDS_AT_ONCE)) {
+    List<RecordId> storable = ids.stream().filter(id -> canStore(schema, id)).toList();
+    for (List<RecordId> some : Lists.partition(storable, IDS_AT_ONCE)) {
       for (StoredRecords.Found found :
           bank.records(OptionalLong.of(snapshot)).findAll(Lists.transform(some, schema::format))) {
         ImmutableDoubleArray values =

@@ -123,6 +123,17 @@ final class SeatTransferTest {
   }
 
   @Test
+  void itIsNotAwaitedIfARestartedMemberStillHasTheLog() throws IOException {
+    handOver("abc", false);
+    group.deaf.add(leaving);
+    group.kill(leader);
+    group.start(leader, next);
+    CompletableFuture<Node> heir = group.scheduler.fork("heir", () -> group.seat(HEIR, next));
+    assertTrue(group.scheduler.await(heir, TestRaftGroup.PATIENCE));
+    assertGoesOn();
+  }
+
+  @Test
   void anEmptiedHeirMayHaveVotedAndSoHearsFromEveryoneFirst() throws IOException {
     handOver("abc", false);
     group.kill(leader);
