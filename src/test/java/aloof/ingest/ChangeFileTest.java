@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.testing.KnownBug;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -213,6 +214,16 @@ class ChangeFileTest {
     assertRefused("a bad row", run("ingest", ObjectArrays.concat(options, misshapen)));
     assertEquals(
         List.of("2.0", "2.0", "2.0", "none", "1.0"), stored(id, id + 1, id + 2, id + 3, id + 4));
+  }
+
+  @Test
+  @KnownBug("spec-snowflake-update-deletes-record")
+  void theRecordStaysBetweenTheLoadsOfSuchAnUpdatesHalves() throws IOException {
+    String header = "id,a,b,at,METADATA$ACTION,METADATA$ISUPDATE\n";
+    for (String row : List.of("190,1,1,1,INSERT,false\n", "190,1,1,2,DELETE,true\n")) {
+      run("ingest", file(header + row), "--version-column=at", "--op-column=METADATA$ACTION").ok();
+    }
+    assertEquals(List.of("1.0"), stored(190));
   }
 
   @Test

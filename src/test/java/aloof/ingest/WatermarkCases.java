@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import java.nio.file.Files;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -318,6 +319,35 @@ abstract class WatermarkCases {
     choice = Choice.ASK;
     bank.store(1, 1, 2);
     assertEquals(List.of(), night());
+  }
+
+  @Test
+  void aFeedTakesNoOtherSourcesDeletionBack() throws Exception {
+    table("int");
+    insert("(1, 5), (2, 5)");
+    night();
+    var ids = new InputFiles(List.of(Files.writeString(dir.resolve("ids.csv"), "id,mark\n1,5\n")));
+    new Loader(bank.client(), LoadKeys.random(), notes::add)
+        .files(ids, dir, LoadOptions.DELETE.with(new Versioning("mark", null, null)));
+    assertEquals(List.of(), night());
+    database.execute("UPDATE t SET mark = 6 WHERE id = 1");
+    assertEquals(List.of(1), night());
+  }
+
+  @Test
+  void norAnotherQuerysUnlessTheUserSaysSo() throws SQLException {
+    table("int");
+    insert("(1, 5)");
+    night();
+    var feed = new SqlSource.Feed("mark", trustsVersions, null, false, choice);
+    new Loader(bank.client(), LoadKeys.random(), notes::add)
+        .query(
+            new SqlSource(TestDatabase.at(database.url()), "SELECT t.*, 1 AS deleted FROM t", feed),
+            dir,
+            LoadOptions.INGEST.with(new Versioning(null, "deleted", null)));
+    assertRefused("--adopt take", this::night);
+    choice = Choice.TAKE;
+    assertEquals(List.of(1), night());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import aloof.storage.catalog.BankCalls;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -481,6 +482,34 @@ class UndoTest {
       assertEquals(25 * (days.position() - 2), days.records());
       bank.sim.runFor(Duration.ofMillis(500));
     }
+  }
+
+  /** Each call to a node takes long enough for another snapshot, as in a large undo. */
+  @Test
+  void anUndoGetsThroughAStreamOfSnapshotsUnderAKeepRule() {
+    SimBank bank = new SimBank(5, 1, SCHEMA);
+    bank.load(bank.rows(0, 100, 1));
+    bank.load(bank.client, "bad", bank.rows(0, 100, 2));
+    bank.client.keepFor(Duration.ofDays(90));
+    bank.steps.withhold =
+        command -> {
+          if (command.hasCommit() && bank.steps.calls.setCount(BankCalls.UNDO, 0) > 0) {
+            bank.pin();
+          }
+          return false;
+        };
+    assertEquals(100, bank.client.undo("bad").receipt().getReplaced());
+    bank.assertHolds(bank.rows(0, 100, 1));
+  }
+
+  @Test
+  void butBringsNoRowBackThatTheRuleHasReachedMeanwhile() {
+    SimBank bank = new SimBank(5, 1, SCHEMA);
+    bank.load(Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1)));
+    bank.load(bank.client, "bad", bank.rows(1, 2, 2));
+    bank.client.keepFor(Duration.ofDays(90));
+    bank.steps.beforeNext(CatalogCommand::hasCommit, bank::pin);
+    assertEquals(1, bank.client.undo("bad").receipt().getRemoved());
   }
 
   @Test
