@@ -1,10 +1,10 @@
 package aloof.ingest;
 
-import aloof.testing.KnownBug;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import aloof.web.Http;

@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import java.nio.file.Files;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,6 +10,7 @@ import aloof.ingest.table.ReadOptions;
 import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules.Adoption.Choice;
 import aloof.storage.replica.TestBank;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.LocalDateTime;

@@ -46,7 +46,7 @@ import java.util.stream.Stream;
 public final class Catalog implements StateMachine {
   public static final String NAME = "catalog";
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final int KEPT_EXPIRY_KEYS = 64;
   private static final String RULE_EXPIRY = "snapshot ";
 

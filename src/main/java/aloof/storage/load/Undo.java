@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toSet;
 
 import aloof.model.Conflict;
 import aloof.model.Refusal;
+import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
+import aloof.proto.CatalogUpdate;
 import aloof.proto.HoldRequest;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
@@ -19,7 +21,6 @@ import aloof.proto.UndoRequest;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
-import aloof.storage.catalog.CatalogView;
 import aloof.task.Scheduler;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -222,12 +223,17 @@ final class Undo {
         fanout =
             new Fanout(Target.following(reply.getUpdate(), peers, scheduler), peers, scheduler);
         epoch = fanout.target().get().placement().epoch();
+      } else if (hasNoNewReceipt(reply.getUpdate(), checkedAt)
+          && !expiredSince(writtenAt, reply.getUpdate().getHead(), changes)) {
+        // Each snapshot applies the keep rule, which may be sooner than the nodes can look again.
+        checkedAt = reply.getUpdate().getHead();
+        continue;
       }
       peers.tellMembers(BankCalls.HOLD, HoldRequest.newBuilder().setTicket(ticket).build());
       checkedAt = head();
       if (ask(fanout, checkedAt, 0).getUntouched() != changes.getUntouched()
           || unconfirmed
-          || CatalogView.lastExpiry(checkedAt) > writtenAt.getPosition()
+          || expiredSince(writtenAt, checkedAt, changes)
           || checkedAt.getHistory() != writtenAt.getHistory()
           || undoneBetween(writtenAt, checkedAt)) {
         writtenAt = checkedAt;
@@ -236,6 +242,22 @@ final class Undo {
     }
     throw new Unavailable(
         "Other loads kept overtaking the undo, which changed nothing. Try again.");
+  }
+
+  /** Whether no change was made or repeated since then. */
+  private static boolean hasNoNewReceipt(CatalogUpdate now, CatalogHead then) {
+    return now.getHead().getHistory() == then.getHistory()
+        && now.getSeen().getPosition() <= then.getPosition()
+        && now.getSeen().getRevision() <= then.getRevision();
+  }
+
+  /** The keep rule counts only if it has reached one of the undo's rows. */
+  private static boolean expiredSince(CatalogHead then, CatalogHead now, UndoReply changes) {
+    return now.getExpiriesList().stream()
+        .filter(expiry -> expiry.getPosition() > then.getPosition())
+        .anyMatch(
+            expiry ->
+                expiry.hasRecords() || expiry.getBeforeMillis() > changes.getEarliestMillis());
   }
 
   private CatalogHead head() {
@@ -321,7 +343,7 @@ final class Undo {
   }
 
   private static UndoReply gather(Fanout fanout, CatalogHead head, UndoRequest question) {
-    var sum = UndoReply.newBuilder();
+    var sum = UndoReply.newBuilder().setEarliestMillis(Rows.NO_TIME);
     List<Integer> all = IntStream.range(0, head.getLayout().getPartitions()).boxed().toList();
     for (var answer :
         fanout.insist(
@@ -335,6 +357,7 @@ final class Undo {
           .setReplaced(sum.getReplaced() + part.getReplaced())
           .setRemoved(sum.getRemoved() + part.getRemoved())
           .setUnchanged(sum.getUnchanged() + part.getUnchanged())
+          .setEarliestMillis(Math.min(sum.getEarliestMillis(), part.getEarliestMillis()))
           .addAllEmptyFeatures(part.getEmptyFeaturesList())
           .mergeWritten(part.getWritten());
       part.getLargestMap()

@@ -47,6 +47,10 @@ record Contest(
     if (deletesAgain(stamp)) {
       return fell ? belowOwnDeletion(record) : adopt(record);
     }
+    // Only the user knows whether the feed that deleted it is this one under another name.
+    if (stamp.content() < 0 && stamp.feed() != rules.getFeed() && record.isEmpty()) {
+      return adopt(record);
+    }
     // Not for a deletion, whose record an expiry's undo may bring back.
     if (record.contains(content) && !fell) {
       return record.contains(stamp.content()) ? Ruling.SAME : Ruling.CAUGHT_UP;
@@ -106,10 +110,10 @@ record Contest(
       return content == Stamp.BEFORE ? Ruling.SAME : Ruling.TAKE;
     }
     boolean revives = stamp.content() < 0 && content >= 0;
-    if (rules.getFeed() == 0 && (order < 0 || (order == 0 && revives))) {
+    if (order == 0 && revives && (rules.getFeed() == 0 || stamp.feed() == 0)) {
       return Ruling.OLDER;
     }
-    if (superseded && order < 0) {
+    if (order < 0 && (rules.getFeed() == 0 || superseded)) {
       return Ruling.OLDER;
     }
     if (isBelowAnotherSource(stamp)) {

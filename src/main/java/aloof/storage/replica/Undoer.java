@@ -17,6 +17,7 @@ import aloof.storage.piece.SharedIds;
 import aloof.storage.replica.CompactionPlan.Kind;
 import aloof.task.Scheduler;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -61,7 +62,7 @@ public final class Undoer {
     if (request.getLoad() < view.undoableFrom()) {
       throw Catalog.tooLateToUndo();
     }
-    var reply = UndoReply.newBuilder();
+    var reply = UndoReply.newBuilder().setEarliestMillis(Rows.NO_TIME);
     var returning = new Returning(view.head());
     Set<Long> skipped = Set.copyOf(request.getSkippedList());
     var uploader = new Uploader(request.getTicket(), false, follower::target, peers, scheduler);
@@ -252,8 +253,13 @@ public final class Undoer {
     }
   }
 
+  private static long time(@Nullable LiveRow row) {
+    return row == null ? Rows.NO_TIME : row.time;
+  }
+
   private static void count(
       @Nullable LiveRow now, @Nullable LiveRow before, UndoReply.Builder counts) {
+    counts.setEarliestMillis(Longs.min(counts.getEarliestMillis(), time(now), time(before)));
     if (before != null && now != null) {
       counts.setReplaced(counts.getReplaced() + 1);
       counts.setUnchanged(counts.getUnchanged() + (before.sameAs(now) ? 1 : 0));

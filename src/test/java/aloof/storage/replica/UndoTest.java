@@ -1,6 +1,5 @@
 package aloof.storage.replica;
 
-import aloof.storage.catalog.BankCalls;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +12,7 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.rpc.Role;
 import aloof.sim.SimProcess;
+import aloof.storage.catalog.BankCalls;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.load.StoredRecords;
