@@ -8,6 +8,6 @@
 
 **Fix.** A deletion from a file or a query of changes stands. One by another feed may be this feed's under an earlier query, so the poll is refused, and names `--adopt`.
 
-**Tests:** `WatermarkCases.aFeedTakesNoOtherSourcesDeletionBack` and `norAnotherQuerysUnlessTheUserSaysSo`, which failed before the fix.
+**Tests:** `WatermarkCases.aFeedTakesNoOtherSourcesDeletionBack` and `norAnotherQuerysUnlessTheUserSaysSo`. They were not run before the fix.
 
 **Cost.** Each poll surveys the range of such a row again, as for any row that it passes over.

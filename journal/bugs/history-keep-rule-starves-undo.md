@@ -8,6 +8,6 @@
 
 **Fix.** The nodes say how old the undo's oldest row is. If only the keep rule has run, and has not reached that row, the commit is sent again at once. Making snapshots wait for the undo would have helped only one that takes under 4 s.
 
-**Tests:** `UndoTest.anUndoGetsThroughAStreamOfSnapshotsUnderAKeepRule`, which failed before the fix, and `butBringsNoRowBackThatTheRuleHasReachedMeanwhile`.
+**Tests:** `UndoTest.anUndoGetsThroughAStreamOfSnapshotsUnderAKeepRule` and `butBringsNoRowBackThatTheRuleHasReachedMeanwhile`. They were not run before the fix.
 
 **Left.** If the rule has reached one of its rows, the undo is still written again, so a large one whose rows keep expiring can still give up.

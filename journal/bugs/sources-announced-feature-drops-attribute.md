@@ -10,4 +10,6 @@
 
 **Tests:** `StrippingTest`. It needs the new option, and so was not run before the fix.
 
+A second tester read that the note of a bank without times outlived an undo which brought some back. It no longer does.
+
 **Cost.** Such a load's ids are joined with the stored ones once more, if it replaces any. A dry run only warns of stripping.

@@ -6,7 +6,7 @@
 
 **Cause.** Any value that was not empty deleted.
 
-**Fix.** `DeletionTimes` takes a zero date for empty, and lets only a time in the years 1980 to 2098 delete, but for the end of 32-bit time. Anything else is a bad row, since 0, `false`, `infinity` and the years 1, 1900, 1970 and 9999 all mark live rows somewhere.
+**Fix.** `DeletionTimes` takes a zero date for empty, and lets only a time in the years 1980 to 2049 delete, but for the end of 32-bit time. Anything else is a bad row, since 0, `false`, `infinity` and the years 1, 1900, 1970, 2079 and 9999 all mark live rows somewhere.
 
 **Tests:** `ChangeFileTest.soAreThoseOfOtherTools`, whose new case failed before the fix, and `OperationsTest`.
 

@@ -526,7 +526,9 @@ public final class Loader {
 
   /** The note spares a bank without times a count of all its records at each load. */
   private boolean hasTimes(LoadOptions options, BiConsumer<String, ByteString> notes) {
-    if (bank.note(TIMES_NOTE).equals(Optional.of(UNTIMED))) {
+    BankClient.Note known = bank.readNote(TIMES_NOTE);
+    // An undo may have brought records with times back.
+    if (known.value().equals(Optional.of(UNTIMED)) && bank.undosAfter(known.version()).isEmpty()) {
       return false;
     }
     try {

@@ -217,7 +217,7 @@ class ChangeFileTest {
   }
 
   @Test
-  @KnownBug("spec-snowflake-update-deletes-record")
+  @KnownBug("loads-record-is-gone-between-an-updates-halves")
   void theRecordStaysBetweenTheLoadsOfSuchAnUpdatesHalves() throws IOException {
     String header = "id,a,b,at,METADATA$ACTION,METADATA$ISUPDATE\n";
     for (String row : List.of("190,1,1,1,INSERT,false\n", "190,1,1,2,DELETE,true\n")) {

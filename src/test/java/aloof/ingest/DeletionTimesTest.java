@@ -54,6 +54,7 @@ class DeletionTimesTest {
             "1900-01-01",
             "1970-01-01 00:00:01",
             "2038-01-19 03:14:07",
+            "2079-06-06",
             "9999-12-31",
             Instant.EPOCH,
             LocalDateTime.MAX)) {

@@ -48,6 +48,14 @@ class StrippingTest {
   }
 
   @Test
+  void alsoOneThatAnUndoHasBroughtBack() throws IOException {
+    LoadReceipt deletion = load("id\n1\n", LoadOptions.DELETE);
+    load("id,a,b,card\n3,2,2,5\n", UNTIMED);
+    bank.client().undo(deletion.getKey());
+    assertRefused("--time-column", () -> load("id,a,b,card\n1,2,2,5\n", UNTIMED));
+  }
+
+  @Test
   void soIsAnAttribute() throws IOException {
     String rows = "id,a,b,at\n1,2,2,2024-01-01\n";
     assertRefused("no column 'card'", () -> load(rows, TIMED));

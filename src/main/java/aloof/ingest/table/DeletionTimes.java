@@ -18,7 +18,7 @@ final class DeletionTimes {
 
   private static final long FIRST = Instant.parse("1980-01-01T00:00:00Z").toEpochMilli();
 
-  private static final long END = Instant.parse("2098-12-31T00:00:00Z").toEpochMilli();
+  private static final long END = Instant.parse("2049-12-30T00:00:00Z").toEpochMilli();
 
   /** The last of a 32-bit timestamp, in any zone. */
   private static final Range<Long> END_OF_UNIX_TIME =

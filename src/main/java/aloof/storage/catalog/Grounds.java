@@ -1,6 +1,7 @@
 package aloof.storage.catalog;
 
 import aloof.proto.LoadGrounds;
+import aloof.proto.LoadReceipt;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.Collection;
@@ -13,6 +14,9 @@ import java.util.List;
 public final class Grounds {
   /** The catalog keeps tens of thousands of receipts in memory. */
   private static final int MOST_LISTED = 32;
+
+  /** That of release 0.6.0, the first whose receipts have grounds. */
+  private static final int FIRST_PIECE_FORMAT = 3;
 
   private Grounds() {}
 
@@ -32,6 +36,13 @@ public final class Grounds {
         .addAllPositions(Iterables.limit(falling, MOST_LISTED))
         .setAllUpTo(falling.size() > MOST_LISTED ? falling.get(MOST_LISTED) : allUpTo)
         .build();
+  }
+
+  /** Whether a release that noted no grounds has passed over rows of these files. */
+  static boolean areUnknown(LoadReceipt load) {
+    return load.getPieceFormat() < FIRST_PIECE_FORMAT
+        && load.getPassedOver() > 0
+        && load.getQuery() == 0;
   }
 
   public static boolean includeAny(LoadGrounds grounds, Collection<Long> positions) {

@@ -100,8 +100,13 @@ final class LoadBook {
 
   /** Newest first, the loads that have one of these positions among their {@link Grounds}. */
   List<LoadReceipt> restingOn(List<Long> positions) {
-    return from(Collections.min(positions)).stream()
-        .filter(load -> Grounds.includeAny(load.getGrounds(), positions))
+    long first = Collections.min(positions);
+    boolean versioned = receiptAt(first).filter(LoadReceipt::hasPassedOver).isPresent();
+    return from(first + 1).stream()
+        .filter(
+            load ->
+                Grounds.includeAny(load.getGrounds(), positions)
+                    || (versioned && Grounds.areUnknown(load)))
         .toList()
         .reversed();
   }

@@ -10,6 +10,8 @@ import aloof.model.Conflict;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules;
 import aloof.storage.load.BankClient;
@@ -369,6 +371,21 @@ class VersionedLoadTest {
     LoadReceipt replay = feed("replay", changes);
     assertHinders(replay, loads.getFirst());
     assertHinders(replay, loads.getLast());
+  }
+
+  @Test
+  void soDoesOneOfAnEarlierReleaseThatPassedOverAnyRow() {
+    LoadReceipt first = feed(put(1, 9, 0));
+    bank.steps.withhold = CatalogCommand::hasCommit;
+    assertThrows(Unavailable.class, () -> feed(put(1, 5, 1)));
+    bank.steps.withhold = _ -> false;
+    CatalogCommand.Builder old = bank.steps.withheld.getFirst().toBuilder();
+    old.getCommitBuilder().clearIfLife().getReceiptBuilder().clearGrounds().setPieceFormat(2);
+    bank.steps.withheld.addFirst(old.build());
+    bank.deliverLate();
+    LoadReceipt later = bank.client.loads(1).getFirst();
+    assertEquals(1, later.getPassedOver());
+    assertHinders(later, first);
   }
 
   @Test
