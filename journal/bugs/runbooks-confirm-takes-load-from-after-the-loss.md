@@ -14,4 +14,6 @@
 
 **The same mistake elsewhere,** by reading: a bank forgot its restart at any link, even one that found a loss. If the hub died before it had said `BEHIND`, the next ledger believed the bank. Only a link without loss or doubt counts now.
 
-**Cost.** One Raft write after a member's first load, and up to 16 KB of saved catalog. A bank that has not linked since the upgrade can't vouch, and needs `accept-loss`.
+**What failed.** At first a bank that had not linked since the upgrade could vouch with no load, and four cases of `UpgradeTest` failed. Its loads now count up to the upgrade's restart. So the fault remains for a load that 0.5.0 stored after a put-back, if the bank is then upgraded without ever having linked.
+
+**Cost.** One Raft write after a member's first load, and up to 16 KB of saved catalog.

@@ -6,10 +6,10 @@
 
 **Cause.** Emptied coordinators found a new ledger, since they can't be told from new ones. The bank followed that, and never follows a second.
 
-**Fix.** A restored ledger that still awaits the bank tells it to start over, if the bank's history has no snapshot. The bank forgets that history and keeps its records. It is then behind until `accept-loss`.
+**Fix.** A restored ledger that still awaits the bank says so with its refusal. If the bank's history has no snapshot, the bank forgets it and keeps its records. It is then behind until `accept-loss`.
 
 **Test.** `RestoredLedgerTest.aBankThatHasMetTheEmptiedCoordinatorsIsBehindAfterTheirRestore`, which failed first, and `CoordinatorTest.emptiedCoordinatorsMakeNoBankForgetItsLedger`.
 
 **Weighed, and not built:** allowing it only during the hold. A bank that is away until after `--resume` would have met the same dead end.
 
-**Cost.** Two fields on the link.
+**Cost.** One field on the link. A second, in the hello, failed `HistoryCheckTest`'s list of what may leave a bank, and was not needed.

@@ -111,19 +111,18 @@ final class InboundLink implements Consumer<FromBank> {
     } catch (Unavailable _) {
       link.close();
     } catch (Refusal e) {
-      LOG.log(Level.WARNING, "Refused " + bank + ": " + e.getMessage());
-      dismiss(ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())));
+      refuse(ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())));
     }
   }
 
   private void admit(FromBank message, Leader leader) {
     LinkHello hello = message.getHello();
     BankSession line = check(hello, leader);
-    if (isStranger(hello, leader.lead) && hello.getUncut() && isAwaited(leader.lead)) {
-      dismiss(ToBank.newBuilder().setStartOver(true));
+    if (isStranger(hello, leader.lead)) {
+      refuseStranger(hello, leader.lead);
       return;
     }
-    checkLedger(hello, leader.lead);
+    coordinator.strangers().forget(bank);
     // Only now, since emptied coordinators know no schema but the first.
     checkSchema(hello, leader.lead);
     if (line.hasLeft()) {
@@ -178,14 +177,16 @@ final class InboundLink implements Consumer<FromBank> {
         .hasAwaited();
   }
 
-  private void checkLedger(LinkHello hello, LeaderTerm lead) {
-    if (isStranger(hello, lead)) {
-      var session = new BankSession.Session(link, hello, LinkMeter.atCoordinator(), lead);
-      judged = session;
-      coordinator.strangers().hold(bank, session, lead);
-      throw new Refusal(Strangers.REFUSAL);
-    }
-    coordinator.strangers().forget(bank);
+  private void refuseStranger(LinkHello hello, LeaderTerm lead) {
+    var session = new BankSession.Session(link, hello, LinkMeter.atCoordinator(), lead);
+    judged = session;
+    coordinator.strangers().hold(bank, session, lead);
+    refuse(ToBank.newBuilder().setRefusal(Strangers.REFUSAL).setStartOver(isAwaited(lead)));
+  }
+
+  private void refuse(ToBank.Builder why) {
+    LOG.log(Level.WARNING, "Refused " + bank + ": " + why.getRefusal());
+    dismiss(why);
   }
 
   private void turnAway(LinkHello hello, boolean forGood) {
@@ -247,15 +248,14 @@ final class InboundLink implements Consumer<FromBank> {
   }
 
   private static void checkSchema(LinkHello hello, LeaderTerm lead) {
-    // A bank that joined later was founded with a later version. A restored ledger may have to
-    // announce that again, and it can't come into force without the word of this former member.
+    // A bank that joined later was founded with a later version. A restored ledger may only have
+    // announced that again, or have withdrawn it for the next.
     if (Schemas.orFirst(lead.history.status().getSchemasList(), lead.ledger.schema()).stream()
         .filter(
             version ->
                 version.getState() == SchemaVersion.State.IN_FORCE
                     || version.getState() == SchemaVersion.State.REPLACED
-                    || (version.getState() == SchemaVersion.State.ANNOUNCED
-                        && hello.getLedgerId() != 0))
+                    || hello.getLedgerId() != 0)
         .noneMatch(version -> version.getSchema().equals(hello.getSchema()))) {
       throw new Refusal(
           "Its schema differs from the ledger's in names, order, transforms, scales or ids.");

@@ -509,7 +509,7 @@ final class Uplink {
         log.catchUp(Incarnation.CONFIRM_WAIT);
         egress.copy(
             question.getCall(),
-            history.page(config.bank(), question.getReadCopy(), COPY_PAGE_BYTES));
+            history.pageOfCopy(config.bank(), question.getReadCopy(), COPY_PAGE_BYTES));
       } catch (Unavailable | UncheckedIOException _) {
         link.close();
       }
@@ -517,11 +517,12 @@ final class Uplink {
 
     private void startOver() {
       try {
-        host.forgetLedger(copied.getLedgerId());
+        if (!history.hasCutSnapshot()) {
+          host.forgetLedger(copied.getLedgerId());
+        }
       } catch (Unavailable _) {
         // The next hello gets the same answer.
       }
-      link.close();
     }
 
     private void standDown(boolean forGood) {
@@ -576,7 +577,6 @@ final class Uplink {
                 .setRevision(copied.getRevision())
                 .setAuthor(copied.getAuthor())
                 .setBehind(copied.getBehind())
-                .setUncut(!history.hasCutSnapshot())
                 .build());
         // Coordinators that lost their data need these even while they turn this bank away.
         SignedNotes ofConsortium = trust.shared("");
@@ -632,8 +632,6 @@ final class Uplink {
         scheduler.start("send the history back", () -> sendCopy(message));
       } else if (message.hasWait() || message.hasShutOut()) {
         scheduler.start("stand down", () -> standDown(message.hasShutOut()));
-      } else if (message.hasStartOver()) {
-        scheduler.start("forget the history", this::startOver);
       } else if (message.hasCoordinators()) {
         boolean fromLeader = welcome != null;
         scheduler.start("note the coordinators", () -> note(message.getCoordinators(), fromLeader));
@@ -641,6 +639,8 @@ final class Uplink {
         refusal = message.hasLeft() ? LinkTrouble.LEFT : message.getRefusal();
         if (message.hasLeft()) {
           host.leave();
+        } else if (message.getStartOver()) {
+          scheduler.start("forget the history", this::startOver);
         }
         hangUp();
       } else if (message.hasRecorded()) {

@@ -49,6 +49,8 @@ public final class History {
       Comparator.comparingLong((RunRecord run) -> run.getQuestion().getSnapshot())
           .thenComparingLong(RunRecord::getRevision);
 
+  private static final Comparator<Message> BY_REVISION = Comparator.comparingLong(Records::revisionOf);
+
   private final BulkFiles files;
   private final HistoryArchive archive;
   private final NavigableMap<Long, RunRecord> runs = new TreeMap<>();
@@ -424,18 +426,45 @@ public final class History {
    * only the runs and snapshots that cover it, so one that joins learns nothing of earlier lists.
    */
   public synchronized HistoryPage page(String bank, long after, long maxBytes) {
+    return merged(bank, after, maxBytes, archivedAfter(after), List.of());
+  }
+
+  /**
+   * The same of a bank's copy, whose archive holds out of order what it has {@linkplain #follow
+   * copied late}. Finding that takes a pass through the archive.
+   */
+  public synchronized HistoryPage pageOfCopy(String bank, long after, long maxBytes) {
+    Set<Message> late = new LinkedHashSet<>();
+    long highest = after;
+    for (Message record : archivedAfter(after)) {
+      if (revisionOf(record) < highest) {
+        late.add(record);
+      }
+      highest = Math.max(highest, revisionOf(record));
+    }
+    return merged(
+        bank,
+        after,
+        maxBytes,
+        Iterables.filter(archivedAfter(after), record -> !late.contains(record)),
+        late.stream().sorted(BY_REVISION).toList());
+  }
+
+  private Iterable<Message> archivedAfter(long after) {
+    return Iterables.concat(
+        Iterables.transform(
+            archive.after(after), old -> records(old).tailMap(after, false).values()));
+  }
+
+  private HistoryPage merged(
+      String bank, long after, long maxBytes, Iterable<Message> archived, List<Message> late) {
     HistoryPage.Builder page =
         HistoryPage.newBuilder().setLedgerId(ledgerId).setAfter(after).setRevision(after);
-    Iterable<Message> archived =
-        Iterables.concat(
-            Iterables.transform(
-                archive.after(after), old -> records(old).tailMap(after, false).values()));
     Set<String> digests = new HashSet<>();
     long bytes = 0;
     for (Message change :
         Iterables.mergeSorted(
-            List.of(archived, byRevision.tailMap(after, false).values()),
-            Comparator.comparingLong(Records::revisionOf))) {
+            List.of(archived, late, byRevision.tailMap(after, false).values()), BY_REVISION)) {
       if (bytes > maxBytes) {
         break;
       }

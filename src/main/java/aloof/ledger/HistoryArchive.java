@@ -38,7 +38,7 @@ final class HistoryArchive {
 
   /**
    * Takes records whose revisions are above those of all that it holds, unless a bank has
-   * {@linkplain History#follow copied them late}. Only the ledger reads by revision.
+   * {@linkplain History#follow copied them late}.
    */
   void add(HistoryPage page) {
     var entry = ArchivedPage.newBuilder().setRevision(page.getRevision());

@@ -175,8 +175,8 @@ class CoordinatorTest {
 
   @Test
   void emptiedCoordinatorsMakeNoBankForgetItsLedger() {
-    assertEquals(
-        Strangers.REFUSAL, new Played("a", hello -> hello.setLedgerId(2).setUncut(true)).refusal());
+    Played stranger = new Played("a", hello -> hello.setLedgerId(2));
+    assertFalse(stranger.link.take(sim, ToBank::hasRefusal).getStartOver());
   }
 
   @Test
@@ -188,6 +188,18 @@ class CoordinatorTest {
     sim.runFor(Duration.ofSeconds(1));
     assertTrue(bank.refusal().contains("another ledger"));
     assertEquals(List.of(note), trust.notes());
+  }
+
+  @Test
+  void aMemberLinksThoughTheSchemaItJoinedUnderWasWithdrawnAfterARestore() {
+    var joined = SCHEMA.toMessage().toBuilder().setScales(1, 100);
+    operator.change(ChangeSettings.newBuilder().setSchema(joined).build());
+    operator.change(ChangeSettings.newBuilder().setSchema(joined.clone().setScales(1, 7)).build());
+    long ledger = coordinator.ledger().history().ledgerId();
+
+    var _ = new Played("a", hello -> hello.setSchema(joined).setLedgerId(ledger));
+    assertEquals(List.of("b"), operator.overview().getUnreachableList());
+    assertTrue(new Played("b", hello -> hello.setSchema(joined)).refusal().contains("schema"));
   }
 
   private void assertShutOutBy(UnaryOperator<LinkHello.Builder> history) {

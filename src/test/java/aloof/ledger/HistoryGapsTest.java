@@ -1,5 +1,9 @@
 package aloof.ledger;
 
+import aloof.proto.RunRecord;
+import aloof.proto.HistoryPage;
+import java.util.HashSet;
+import java.util.Set;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -92,6 +96,28 @@ class HistoryGapsTest {
     assertEquals(test.history.list(test.ledger.run(run)), copy.list(test.ledger.run(run)));
     assertEquals(archived ? 206 : 1, copy.runs(Integer.MAX_VALUE).size());
     assertEquals(copy.revision(), copy.wantsAfter());
+  }
+
+  @Test
+  void aCopyGivesBackWhatItHasArchivedLate() {
+    long run = test.commit(test.start(Ledger.OPERATOR, top(2)));
+    History copy = new History(new MemoryFiles());
+    for (ByteString restored : List.of(backup, test.ledger.save())) {
+      test.now += 10_000;
+      test.restore(restored);
+      test.change(ChangeSettings.newBuilder().setResume(true));
+      test.crowd();
+      feed(copy);
+    }
+
+    Set<RunRecord> given = new HashSet<>();
+    HistoryPage page = HistoryPage.getDefaultInstance();
+    do {
+      page = copy.pageOfCopy("a", page.getRevision(), 2000);
+      given.addAll(page.getRunsList());
+    } while (page.getRevision() > page.getAfter());
+    assertTrue(given.contains(test.ledger.run(run)));
+    assertEquals(Set.copyOf(copy.runs(Integer.MAX_VALUE)), given);
   }
 
   @Test

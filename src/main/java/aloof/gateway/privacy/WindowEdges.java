@@ -53,7 +53,7 @@ final class WindowEdges {
       history.walkRuns(
           other -> {
             long id = other.getQuestion().getRun();
-            if (id > after && other.getQuestion().hasWindow()) {
+            if (id > after && !newEdges(other).isEmpty()) {
               unread.add(other);
             }
             return id > after;

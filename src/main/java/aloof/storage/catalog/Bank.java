@@ -353,7 +353,7 @@ public final class Bank implements Machines {
   }
 
   private CatalogResult commit(CatalogCommand.Builder command, long timeMillis) {
-    command.setTimeMillis(timeMillis);
+    command.setTimeMillis(timeMillis).setNotesLife(true);
     try {
       return CatalogResult.parseFrom(
           log.submit(catalog, level(command), command.build().toByteString(), RAFT_TIMEOUT));

@@ -144,7 +144,9 @@ public final class Catalog implements StateMachine {
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     boolean moves = next.getPosition() != head.getPosition();
-    lives.note(head, next);
+    if (command.getNotesLife()) {
+      lives.note(head, next);
+    }
     head = next.build();
     if (moves) {
       moveListeners.forEach(Runnable::run);

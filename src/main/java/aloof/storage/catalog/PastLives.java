@@ -23,8 +23,14 @@ final class PastLives {
     }
   }
 
-  /** 0 if the life is not known. */
+  /**
+   * 0 if the life is not known. Life 0 stands for the time before the first that was noted, since
+   * earlier releases didn't record in which they were last found whole.
+   */
   long end(long life) {
+    if (life == 0 && oldestFirst.size() < KEPT) {
+      return oldestFirst.isEmpty() ? Long.MAX_VALUE : oldestFirst.element().getPosition();
+    }
     return oldestFirst.stream()
         .filter(past -> past.getLife() == life)
         .mapToLong(PastLife::getPosition)

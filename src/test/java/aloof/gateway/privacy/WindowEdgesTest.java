@@ -63,6 +63,12 @@ class WindowEdgesTest {
   }
 
   @Test
+  void theNeighborsEdgeOutlastsARestart() {
+    assertTrue(answers("operator", full().setNeighborsBefore(12 * HOUR)));
+    assertFalse(answers("operator", full().setNeighborsBefore(15 * HOUR)));
+  }
+
+  @Test
   void aMembersDeclinedWindowNeitherTakesTheOperatorsEdgeNorGivesItAnother() {
     assertEquals(
         Rule.STANDING_ONLY,
