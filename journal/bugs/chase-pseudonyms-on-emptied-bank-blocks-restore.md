@@ -6,8 +6,8 @@
 
 **Cause.** The ledger kept the flag for good, although no record had ever had a pseudonym, and the backup's can get none.
 
-**Fix.** A bank reports whether its key is still unused. The restore of a backup with plain ids ends only such a flag. Folders that are put back don't, since they may have loaded plain ids after the key was made.
+**Fix.** A bank reports whether its key is still unused. The restore of a backup with plain ids ends only such a flag. So does the return of the lost folders, which a second tester found missing by reading. Other folders that are put back don't, since they may have loaded plain ids after the key was made.
 
-**Test.** `ForgottenLoadsTest.onlyARestoreEndsPseudonymsAndOnlyIfNoRecordHadOne`. It needs the new field, so it never ran on the old code.
+**Test.** `ForgottenLoadsTest.aRestoreEndsPseudonymsThatNoRecordHadButAPutBackDoesNot`. It needs the new field, so it never ran on the old code.
 
 **Cost.** One bit in each report.

@@ -12,4 +12,8 @@
 
 **Weighed, and not built:** allowing it only during the hold. A bank that is away until after `--resume` would have met the same dead end.
 
+A bank that starts over also dates its key for pseudonyms anew. A second tester found that missing by reading, and it has no test.
+
+**Left:** a bank that has had a snapshot cut by the emptied coordinators must be emptied and loaded again.
+
 **Cost.** One field on the link. A second, in the hello, failed `HistoryCheckTest`'s list of what may leave a bank, and was not needed.

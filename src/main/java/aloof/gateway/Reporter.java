@@ -65,7 +65,7 @@ final class Reporter {
     privacy.recover(known.getSafeguards(), spent);
     if (known.getSafeguards().getPseudonyms()
         && !usesPseudonyms()
-        && !(restored && Members.endsPseudonyms(known.getSafeguards(), bank.lastMark()))
+        && !Members.endsPseudonyms(known, restored, bank.lastMark(), lacking)
         && !BankSchemas.hasLostPseudonyms(bank.head())) {
       bank.change(SchemaChange.newBuilder().setHadPseudonyms(true));
     }

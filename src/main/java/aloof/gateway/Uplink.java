@@ -425,7 +425,8 @@ final class Uplink {
       trust.add(known.getOwnNotes().getNotesList());
       List<PositionMark> found =
           reporter.check(known.getWelcome(), known.getSpent(), Incarnation.lacksSafeguards(self));
-      if (!self.getAdmitted() && self.getRestore() == 0) {
+      // It may have been admitted only by a ledger that it has since forgotten.
+      if ((!self.getAdmitted() || copied.getLedgerId() == 0) && self.getRestore() == 0) {
         reporter.dateKey(found);
       }
       reporter

@@ -22,6 +22,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -49,7 +50,8 @@ public final class History {
       Comparator.comparingLong((RunRecord run) -> run.getQuestion().getSnapshot())
           .thenComparingLong(RunRecord::getRevision);
 
-  private static final Comparator<Message> BY_REVISION = Comparator.comparingLong(Records::revisionOf);
+  private static final Comparator<Message> BY_REVISION =
+      Comparator.comparingLong(Records::revisionOf);
 
   private final BulkFiles files;
   private final HistoryArchive archive;

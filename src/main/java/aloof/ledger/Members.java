@@ -155,10 +155,9 @@ public final class Members {
   public static BankProgress after(BankProgress before, LedgerCommand.ReportOrBuilder report) {
     BankProgress.Builder next = after(before, report.getReport()).toBuilder();
     BankReport said = report.getReport();
-    if (report.getRestored()
-        && said.hasSafeguards()
+    if (said.hasSafeguards()
         && !said.getSafeguards().getPseudonyms()
-        && endsPseudonyms(before.getSafeguards(), said.getMark())) {
+        && endsPseudonyms(before, report.getRestored(), said.getMark(), said.getLackingList())) {
       next.getSafeguardsBuilder().clearPseudonyms().clearPseudonymsUnused();
     }
     if (report.getIncarnation() != 0) {
@@ -183,11 +182,14 @@ public final class Members {
   }
 
   /**
-   * Whether a backup without pseudonyms, and with this last mark, takes the place of machines that
-   * had turned them on. Its records can get none, and no other record has had one.
+   * Whether a copy without pseudonyms takes the place of machines that had turned them on: a backup
+   * with records, or folders with a load that those machines lacked. Its records can get none, and
+   * no other record has had one.
    */
-  public static boolean endsPseudonyms(Safeguards kept, PositionMark ofBackup) {
-    return kept.getPseudonymsUnused() && ofBackup.getPosition() > 0;
+  public static boolean endsPseudonyms(
+      BankProgress known, boolean restored, PositionMark last, List<PositionMark> lacking) {
+    return known.getSafeguards().getPseudonymsUnused()
+        && ((restored && last.getPosition() > 0) || !lacking.containsAll(known.getLostList()));
   }
 
   private static void noteSender(Incarnations.Builder known, BankReport report) {

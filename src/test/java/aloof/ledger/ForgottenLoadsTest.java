@@ -168,7 +168,8 @@ class ForgottenLoadsTest {
 
   @ParameterizedTest
   @CsvSource({RESTORED + ", true, false", RESTORED + ", false, true", LIVE + ", true, true"})
-  void onlyARestoreEndsPseudonymsAndOnlyIfNoRecordHadOne(long next, boolean unused, boolean kept) {
+  void aRestoreEndsPseudonymsThatNoRecordHadButAPutBackDoesNot(
+      long next, boolean unused, boolean kept) {
     report("a", LIVE, 5, false);
     for (boolean said : List.of(unused, true)) {
       var emptied = from(EMPTIED, 0);
@@ -183,5 +184,18 @@ class ForgottenLoadsTest {
     without.getReportBuilder().getSafeguardsBuilder();
     report("a", without);
     assertEquals(kept, progress("a").getSafeguards().getPseudonyms());
+  }
+
+  @Test
+  void theReturnOfTheLostFoldersEndsThemToo() {
+    report("a", LIVE, 5, false);
+    var emptied = from(EMPTIED, 0);
+    emptied.getReportBuilder().addLacking(progress("a").getMark());
+    emptied.getReportBuilder().getSafeguardsBuilder().setPseudonyms(true).setPseudonymsUnused(true);
+    report("a", emptied);
+    var returned = from(LIVE, 5);
+    returned.getReportBuilder().getSafeguardsBuilder();
+    report("a", returned);
+    assertFalse(progress("a").getSafeguards().getPseudonyms());
   }
 }

@@ -1,21 +1,21 @@
 package aloof.ledger;
 
-import aloof.proto.RunRecord;
-import aloof.proto.HistoryPage;
-import java.util.HashSet;
-import java.util.Set;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.coordinator.LeaderTerm;
 import aloof.proto.ChangeSettings;
+import aloof.proto.HistoryPage;
 import aloof.proto.LedgerCommand;
+import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
 import aloof.raft.MemoryFiles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
