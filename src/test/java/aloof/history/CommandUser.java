@@ -49,7 +49,12 @@ final class CommandUser implements Client {
       throws IOException, InterruptedException {
     Event.Write write = writes.beginAny(random, false);
     String verb = write.rows() == null ? "delete" : "ingest";
-    List<String> line = List.of(verb, "--bank", write.bank(), "--key", write.key(), csv(write));
+    List<String> line =
+        new ArrayList<>(List.of(verb, "--bank", write.bank(), "--key", write.key(), csv(write)));
+    if (write.rows() != null) {
+      // Its rows have no times, and may replace some that had.
+      line.add("--accept-stripping");
+    }
     Optional<Ended> ended = command(write.key(), line, lifeMillis(verb, random));
     if (ended.isEmpty() && going.getAsBoolean() && random.nextInt(4) > 0) {
       ended = command(write.key(), line, Long.MAX_VALUE);
