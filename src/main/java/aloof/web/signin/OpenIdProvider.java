@@ -1,5 +1,8 @@
 package aloof.web.signin;
 
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.BadJWTException;
+import com.nimbusds.jwt.JWTClaimsSet;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.OidcConfig;
@@ -167,7 +170,8 @@ public final class OpenIdProvider {
               provider.metadata(),
               new AuthorizationCodeGrant(new AuthorizationCode(code), redirect, verifier));
       IDTokenClaimsSet claims = provider.validator().validate(tokens.getIDToken(), nonce(verifier));
-      if (wanted.test(claims)) {
+      checkPartyAndStart(claims);
+ if (wanted.test(claims)) {
         // What the ID token says stands, since user info may be cut short.
         userInfo(provider, tokens)
             .filter(info -> claims.getSubject().getValue().equals(info.getClaim("sub")))
@@ -180,6 +184,18 @@ public final class OpenIdProvider {
     } catch (IOException | ParseException | JOSEException | Refusal e) {
       throw unreachable(e);
     }
+  }
+
+  /**
+   * What the library leaves out of OpenID Connect Core 3.1.3.7 and RFC 7519. Another audience could
+   * replay the token, so a token with several must say that it was issued to this client.
+   */
+  private void checkPartyAndStart(IDTokenClaimsSet claims) throws BadJWTException, ParseException {
+    Object party = claims.getClaim("azp");
+    if ((party != null || claims.getAudience().size() > 1) && !client.getValue().equals(party)) {
+      throw new BadJWTException("Its azp does not name this client");
+    }
+    new DefaultJWTClaimsVerifier<SecurityContext>(null, Set.of()).verify(claims.toJWTClaimsSet(), null);
   }
 
   private static void add(ClaimsSet claims, String name, Object value) {
@@ -260,6 +276,10 @@ public final class OpenIdProvider {
                   .build());
       var signedInfo = new DefaultJWTProcessor<SecurityContext>();
       signedInfo.setJWSKeySelector(keys);
+      // Core 5.3.2. A provider may sign for several issuers and clients with one key.
+      signedInfo.setJWTClaimsSetVerifier(
+          new DefaultJWTClaimsVerifier<>(
+              client.getValue(), new JWTClaimsSet.Builder().issuer(issuer.getValue()).build(), Set.of()));
       return new Discovered(metadata, new IDTokenValidator(issuer, client, keys, null), signedInfo);
     } catch (IOException | GeneralException | Refusal e) {
       throw unreachable(e);

@@ -131,10 +131,11 @@ class OpenIdProviderTest {
 
   private String sign(Map<String, Object> claims, RSAKey with) throws JOSEException {
     long now = Instant.now().getEpochSecond();
-    Map<String, Object> all = new HashMap<>(claims);
+    Map<String, Object> all = new HashMap<>();
     all.putAll(Map.of("iss", config.getIssuer(), "aud", "aloof", "sub", "u1"));
     all.putAll(Map.of("iat", now, "exp", now + 3600, "nonce", Tokens.hash(VERIFIER)));
-    var token = new JWSObject(new JWSHeader(JWSAlgorithm.RS256), new Payload(all));
+    all.putAll(claims);
+ var token = new JWSObject(new JWSHeader(JWSAlgorithm.RS256), new Payload(all));
     token.sign(new RSASSASigner(with));
     return token.serialize();
   }
@@ -183,7 +184,35 @@ class OpenIdProviderTest {
   }
 
   @Test
-  void nestedGroupsAreFoundAndMissingOnesAreToldFromWrongOnes() {
+  void anIdTokenForAnotherClientIssuerSignInOrTimeIsRefused() {
+    long later = Instant.now().getEpochSecond() + 1800;
+    List<String> both = List.of("aloof", "other");
+    for (Map<String, Object> wrong :
+        List.<Map<String, Object>>of(
+            Map.of("azp", "other"),
+            Map.of("aud", both, "azp", "other"),
+            Map.of("aud", both),
+            Map.of("aud", "other"),
+            Map.of("iss", "https://other.test"),
+            Map.of("nonce", "other"),
+            Map.of("nbf", later),
+            Map.of("iat", later),
+            Map.of("exp", later - 3600))) {
+      assertThrows(Problem.class, () -> signIn(wrong), wrong::toString);
+    }
+    assertEquals("u1", signIn(Map.of("aud", both, "azp", "aloof", "nbf", later - 3600)).subject());
+  }
+
+  @Test
+  void signedUserInfoForAnotherIssuerOrClientGivesNoRole() throws JOSEException {
+    for (String claim : List.of("iss", "aud")) {
+      byte[] signed = sign(Map.of("groups", "fraud", claim, "other"), key).getBytes(UTF_8);
+      userInfo = response -> response.header("Content-Type", "application/jwt").send(signed);
+      assertEquals(List.of(), signIn(NAMED).roles(), claim);
+    }
+  }
+
+  @Test void nestedGroupsAreFoundAndMissingOnesAreToldFromWrongOnes() {
     Map<String, Object> nested = Map.of("realm_access", Map.of("roles", List.of("fraud")));
     assertTrue(refusal(nested).matches(".*no list of group names.*realm_access.*"));
     assertTrue(refusal(Map.of("_claim_names", Map.of("groups", "src1"))).contains("too many"));
