@@ -225,7 +225,8 @@ class TokenGateTest {
       with(stolen, "record", "--id", 1).ok();
       Path copy = own.backUp(node);
       own.up();
-      own.run("revoke", "--bank", BANK, "--name", name).ok();
+      // The only gateway can't bring the ledger's word on its own revocation.
+      own.run("revoke", "--bank", BANK, "--name", name).exits(name.equals(node) ? 1 : 0);
       Aloof.run("setup", "renew", own.dir(), "--name", name).ok();
       own.local().down();
       own.putBack(node, copy);

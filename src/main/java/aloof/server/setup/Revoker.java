@@ -182,7 +182,7 @@ public final class Revoker {
     }
   }
 
-  /** A bank whose gateways are all revoked has no link until one gets a new key. */
+  /** The ledger cuts the link of a revoked gateway, so only another can bring its answer. */
   private void confirm(List<SignedNote> notes, List<ProcessEntry> gateways) {
     List<String> shutOut = keys.revoked();
     List<String> sound =
@@ -190,12 +190,16 @@ public final class Revoker {
             .filter(each -> !shutOut.contains(each.getName()))
             .map(ProcessEntry::getAddress)
             .toList();
-    if (!sound.isEmpty()) {
-      new LoadConfirmer(folder.backup(site), () -> sound, folder.scheduler(), false)
-          .confirmRevocations(
-              NewRevocations.newBuilder().addAllNotes(notes).build(),
-              "The bank tells them when it links. If its data folders are put back before that, run aloof revoke --list from this folder.");
+    String putBack = " If its data folders are put back before that, run aloof revoke --list from this folder.";
+    if (sound.isEmpty()) {
+      throw new Unavailable(
+          "The key is revoked at this bank, but no gateway is left through which the coordinators could confirm that, so a restore could bring it back. The bank tells them once a gateway has new files from aloof setup renew --name."
+              + putBack);
     }
+    new LoadConfirmer(folder.backup(site), () -> sound, folder.scheduler(), false)
+        .confirmRevocations(
+            NewRevocations.newBuilder().addAllNotes(notes).build(),
+            "The bank tells them when it links." + putBack);
   }
 
   private Set<String> formerMachines() {
