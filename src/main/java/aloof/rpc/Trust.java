@@ -121,13 +121,15 @@ public final class Trust {
   }
 
   public boolean revokes(X509Certificate certificate) {
-    if (effective.isEmpty()) {
-      return false;
-    }
-    Subject holder = Subject.of(certificate);
-    List<String> names = List.of(holder.name(), alias(holder.bank(), holder.name()));
+    return !effective.isEmpty() && revokes(Subject.of(certificate).bank(), certificate);
+  }
+
+  /** Whether this site has taken it back. In a local cluster, another signs its web servers'. */
+  public boolean revokes(String site, X509Certificate certificate) {
+    String holder = Subject.of(certificate).name();
+    List<String> names = List.of(holder, alias(site, holder));
     return effective.stream()
-        .filter(note -> note.site().equals(holder.bank()))
+        .filter(note -> note.site().equals(site))
         .flatMap(note -> note.says().getRevokedList().stream())
         .anyMatch(revoked -> names.contains(revoked.getName()) && covers(revoked, certificate));
   }

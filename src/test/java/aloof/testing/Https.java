@@ -40,7 +40,7 @@ public final class Https {
             .timeout(Duration.ofMinutes(3))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
-    try (HttpClient client = ApiClient.trusting(cluster.folder().caCertificate())) {
+    try (HttpClient client = TestKeys.browser(cluster.folder().caCertificate())) {
       return client.send(request, HttpResponse.BodyHandlers.ofString());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

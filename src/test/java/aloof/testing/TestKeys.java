@@ -1,5 +1,9 @@
 package aloof.testing;
 
+import io.helidon.common.tls.Tls;
+import java.nio.file.Path;
+import java.net.http.HttpClient;
+import aloof.web.http.ApiClient;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
@@ -23,5 +27,10 @@ public final class TestKeys {
   /** Calls the first copy of the holder's site, without routes. */
   public static GrpcNetwork network(Credentials credentials) {
     return new GrpcNetwork(credentials, CopyId.FIRST, null, Map.of(), null, new Traffic());
+  }
+
+  /** A browser that trusts these authorities, and like any knows of no revocation. */
+  public static HttpClient browser(Path authorities) {
+    return ApiClient.over(Tls.builder().trust(ApiClient.certificates(authorities)).build().sslContext());
   }
 }

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.testing.TestKeys;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.TestCluster;
@@ -51,7 +52,7 @@ public record Http(HttpClient client, String origin, String token, Described des
 
   /** The holder of a bank's first token, at its first member. */
   public static Http admin(TestCluster cluster, String bank) {
-    HttpClient client = ApiClient.trusting(cluster.folder().caCertificate());
+    HttpClient client = TestKeys.browser(cluster.folder().caCertificate());
     String origin = cluster.folder().apis(bank).getFirst();
     JsonNode document = new Http(client, origin, "", null).get("/openapi.json").ok();
     return new Http(

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.testing.TestKeys;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.Eventually;
@@ -79,7 +80,7 @@ class ReadersBenchmark {
           IntStream.range(0, READERS)
               .mapToObj(r -> admins.get(r < AT_ONE_MEMBER ? 0 : 1 + r % (BANKS - 1)))
               .map(admin -> admin.issue("reader", "analyst"))
-              .map(r -> new Http(ApiClient.trusting(authorities), r.origin(), r.token(), null))
+              .map(r -> new Http(TestKeys.browser(authorities), r.origin(), r.token(), null))
               .toList();
 
       busiest = cluster.local().running("bank-01-node-01").orElseThrow();

@@ -98,7 +98,7 @@ class TokenGateTest {
 
       // A command goes on to the next gateway, where the token that revoked itself gets 401.
       List<String> origins = List.of(admin.origin(), admin.origin());
-      try (var client = new ApiClient(origins, own.folder().caCertificate(), leaver.token())) {
+      try (var client = new ApiClient(origins, own.folder().trust(BANK), BANK, leaver.token())) {
         var failure = assertThrows(Unavailable.class, () -> client.call("DELETE", path, Map.of()));
         assertTrue(failure.toString().contains("revoked at this bank"), failure::toString);
         assertTrue(failure.toString().contains("with another token"), failure::toString);

@@ -52,12 +52,12 @@ public final class WebCommands {
 
     JsonNode call(String method, String path, Map<String, Object> body) {
       try (ClusterFolder folder = cluster.open()) {
-        List<String> origins = folder.apis(bank);
+        
         String token =
             Optional.ofNullable(System.getenv(TOKEN))
                 .or(() -> folder.token(bank))
                 .orElseThrow(() -> new Refusal("Set ALOOF_TOKEN to your token of " + bank + "."));
-        try (ApiClient client = new ApiClient(origins, folder.caCertificate(), token.strip())) {
+        try (ApiClient client = folder.api(bank, token.strip())) {
           return client.call(method, path, body);
         }
       }

@@ -34,6 +34,11 @@ final class CertificateStarts {
         now);
   }
 
+  /** The start for a certificate that goes with another. */
+  static Instant notBefore(Optional<X509Certificate> other, Instant now) {
+    return latest(Authority.startOf(now), other.map(each -> each.getNotBefore().toInstant()).stream(), now);
+  }
+
   /** Takes back a holder's newest certificate, and all that were issued before it or before now. */
   static List<Revocation> upTo(X509Certificate newest, Instant now) {
     // The clock stands for what copies of the folder have issued.

@@ -1,5 +1,10 @@
 package aloof.server.setup;
 
+import java.util.stream.Stream;
+import aloof.proto.SeatHolder;
+import aloof.rpc.Pem;
+import aloof.rpc.Trust;
+import aloof.web.http.ApiClient;
 import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -120,6 +125,37 @@ public final class ClusterFolder implements AutoCloseable {
   /** The HTTPS origins of a bank's present gateways. */
   public List<String> apis(String bank) {
     return gateways(bank).stream().map(address -> origin(bank, address)).toList();
+  }
+
+  /**
+   * Calls a bank's API, but at no gateway that this folder has revoked. Another authority may have
+   * signed its HTTPS certificate, and then the handshake doesn't show that.
+   */
+  public ApiClient api(String bank, String token) {
+    List<SeatHolder> holders = seating(layout.backup(bank).exist() ? bank : known(bank)).getHoldersList();
+    Trust trust = trust(bank);
+    List<String> origins =
+        holders.stream()
+            .filter(
+                holder -> {
+                  Path file = layout.process(holder.getName()).certificate();
+                  return !Files.exists(file) || !trust.revokes(Pem.readCertificates(file).getFirst());
+                })
+            .map(holder -> origin(bank, holder.getAddress()))
+            .toList();
+    if (origins.isEmpty()) {
+      throw new Unavailable("All gateways of %s are revoked. Give one a new key with aloof setup renew --name.".formatted(bank));
+    }
+    return new ApiClient(origins, trust, bank, token);
+  }
+
+  /** With the site's revocations that this folder holds, and those that its calls have brought. */
+  public Trust trust(String site) {
+    return Trust.of(
+        Pem.readCertificates(layout.authorities()),
+        Stream.concat(layout.notes(site).stream(), loaded.stream().flatMap(key -> key.trust().notes().stream()))
+            .distinct()
+            .toList());
   }
 
   /** Where the bank's node at this address serves HTTPS while it is a gateway. */

@@ -253,8 +253,10 @@ public final class KeyIssuer {
     if (!files.exist() || Subject.isOurs(Pem.readCertificates(files.certificate()).getFirst())) {
       // One certificate verifies all the pages of a local cluster.
       List<String> hosts = List.of(Configs.address(entry.getAddress()).getHost(), "localhost");
-      write(
-          files, authority(local ? "" : entry.getBank()).issueHttps(entry.getName(), hosts, life));
+      // Not before the machine's other certificate, so that a revocation which spares that spares both.
+      Instant start =
+          CertificateStarts.notBefore(readIfSound(layout.process(entry.getName()).certificate()), Instant.now());
+      write(files, authority(local ? "" : entry.getBank()).issueHttps(entry.getName(), hosts, start, life));
     }
   }
 

@@ -1,5 +1,8 @@
 package aloof.web.http;
 
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLContext;
+import aloof.rpc.Trust;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.web.state.Account;
@@ -32,19 +35,19 @@ public final class ApiClient implements AutoCloseable {
   private final List<String> origins;
   private final String token;
 
-  public ApiClient(List<String> origins, Path authorities, String token) {
+  public ApiClient(List<String> origins, Trust trust, String bank, String token) {
     if (!Tokens.wellFormed(token)) {
       throw new Refusal("That is not a token: one starts with aloof_ and has 49 characters.");
     }
-    this.http = trusting(authorities);
+    this.http = over(new GatewayTrust(trust, bank).context());
     this.origins = origins;
     this.token = token;
   }
 
-  public static HttpClient trusting(Path authorities) {
+  public static HttpClient over(SSLContext tls) {
     return HttpClient.newBuilder()
         .version(HttpClient.Version.HTTP_1_1)
-        .sslContext(Tls.builder().trust(certificates(authorities)).build().sslContext())
+        .sslContext(tls)
         .connectTimeout(Duration.ofSeconds(5))
         .build();
   }
@@ -107,8 +110,13 @@ public final class ApiClient implements AutoCloseable {
       return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
     } catch (ConnectException | HttpConnectTimeoutException e) {
       throw new Unavailable("Nothing answers at " + origin + ".", e);
-    } catch (IOException e) {
-      throw new Unavailable(origin + " did not answer: " + e.getMessage() + ".", e);
+    } catch (SSLHandshakeException e) {
+      throw new Unavailable(
+          ("The handshake with %s failed: %s. For a certificate of the bank's own, Java's trust store"
+                  + " needs its authority. ALOOF_JAVA_OPTS=-Djavax.net.ssl.trustStore=FILE names another.")
+              .formatted(origin, e.getMessage()),
+          e);
+    } catch (IOException e) { throw new Unavailable(origin + " did not answer: " + e.getMessage() + ".", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("The request was interrupted.", e);

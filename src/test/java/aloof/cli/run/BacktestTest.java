@@ -183,7 +183,7 @@ class BacktestTest {
             .out()
             .strip();
     try (var api =
-        new ApiClient(cluster.folder().apis(BANK), cluster.folder().caCertificate(), token)) {
+        cluster.folder().api(BANK, token)) {
       Map.of(listed.get(0), "fraud", listed.get(1), "benign", unlisted, "fraud")
           .forEach(
               (id, verdict) ->
