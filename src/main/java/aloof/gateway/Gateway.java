@@ -228,7 +228,7 @@ public final class Gateway {
   public void start() {
     scheduler.keep("link", uplink::linkForever);
     scheduler.keep("check the route", () -> routes.checkForever(uplink::isAnswered));
-    scheduler.start("open for tokens", tokens::askOthersUntilOpen);
+    scheduler.keep("open for tokens", tokens::askOthersWhileShut);
     scheduler.keep("batch the scores", scorer::dealForever);
     scheduler.keep("tidy", host::tidyForever);
     scheduler.keep("keep the schema", schemas::keepForever);

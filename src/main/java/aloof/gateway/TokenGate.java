@@ -1,5 +1,9 @@
 package aloof.gateway;
 
+import com.google.protobuf.Int64Value;
+import java.util.function.LongConsumer;
+import java.util.concurrent.ConcurrentHashMap;
+import aloof.task.Signal;
 import aloof.model.Unavailable;
 import aloof.proto.NewRevocations;
 import aloof.proto.TokenResumption;
@@ -23,6 +27,9 @@ import java.util.function.BooleanSupplier;
  * were put back look like any others, so this is never stored. It opens with the link to a ledger
  * that has no doubt of the bank, or at the administrator's word, and running members pass that on
  * to one that restarts.
+ *
+ * <p>A restore brings older tokens in, so each opening holds only for the restore under which it
+ * was given. That is 0 before any.
  */
 public final class TokenGate {
   /** It revokes any token, also the last auditor's, so it takes the bank's authority. */
@@ -34,10 +41,9 @@ public final class TokenGate {
           Set.of(Role.BACKUP),
           /* ownOnly= */ Set.of(Role.BACKUP));
 
-  private static final Method<Empty, BoolValue> IS_OPEN =
+  private static final Method<Int64Value, BoolValue> IS_OPEN =
       new Method<>(
-          "gateway.HonorsTokens",
-          Empty.getDefaultInstance(),
+          "gateway.HonorsTokens", Int64Value.getDefaultInstance(),
           BoolValue.getDefaultInstance(),
           Set.of(Role.GATEWAY));
 
@@ -54,7 +60,9 @@ public final class TokenGate {
   private final Runnable noteRestart;
   private final Network network;
   private final Scheduler scheduler;
-  private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+  private final Set<Long> openUnder = ConcurrentHashMap.newKeySet();
+  private final Signal opened;
+  private volatile LongConsumer onOpening = _ -> {};
 
   TokenGate(
       Gateway.Config config,
@@ -69,15 +77,17 @@ public final class TokenGate {
     this.noteRestart = noteRestart;
     this.network = network;
     this.scheduler = scheduler;
+ opened = new Signal(scheduler);
   }
 
   void serve(Endpoint endpoint) {
-    endpoint.serve(IS_OPEN, (_, _) -> BoolValue.of(opened.isDone()));
+    endpoint.serve(IS_OPEN, (_, restore) -> BoolValue.of(openUnder.contains(restore.getValue())));
     endpoint.serve(
         VOUCH,
         (caller, word) -> {
           log.catchUp(TIMEOUT);
-          List<Long> ids =
+          long restore = log.lastRestore();
+ List<Long> ids =
               word.getRevokeList().stream().flatMap(each -> revoked.find(each).stream()).toList();
           if (!ids.isEmpty()) {
             revoked.recover(ids);
@@ -88,37 +98,52 @@ public final class TokenGate {
             // loads.
             noteRestart.run();
           }
-          open();
-          return NewRevocations.newBuilder().addAllTokens(ids).build();
+          open(restore);
+ return NewRevocations.newBuilder().addAllTokens(ids).build();
         });
   }
 
   /** The first member to open ends all sessions, since nobody else knows which were ended. */
-  void open() {
-    if (!opened.isDone() && !isOpenElsewhere()) {
-      revoked.endSessions();
+  void open(long restore) {
+    if (!openUnder.contains(restore)) {
+      if (!isOpenElsewhere(restore)) {
+        revoked.endSessions();
+      }
+      markOpen(restore);
     }
-    opened.complete(true);
+  }
+
+  private void markOpen(long restore) {
+    onOpening.accept(restore);
+    openUnder.add(restore);
+    opened.fire();
+  }
+
+  public boolean isOpen() {
+    return openUnder.contains(log.lastRestore());
   }
 
   /** If it isn't, this member has applied all that came before the opening. */
   boolean isShutEverywhere() {
-    boolean shut = !opened.isDone() && !isOpenElsewhere();
+    boolean shut = !isOpen() && !isOpenElsewhere(log.lastRestore());
     log.catchUp(TIMEOUT);
     return shut;
   }
 
-  public void whenOpen(Runnable action) {
-    var _ = opened.thenRun(action);
+  /** The action is given the restore. Call this before the gateway starts. */
+  public void whenOpen(LongConsumer action) {
+    onOpening = action;
   }
 
-  void askOthersUntilOpen() {
-    while (!scheduler.await(opened, ASK_EVERY)) {
+  void askOthersWhileShut() {
+    while (true) {
+      scheduler.sleep(ASK_EVERY);
+      long restore = log.lastRestore();
       try {
-        if (isOpenElsewhere()) {
+        if (!openUnder.contains(restore) && isOpenElsewhere(restore)) {
           // That member may have got revocations back which this one has yet to apply.
           log.catchUp(TIMEOUT);
-          opened.complete(true);
+          markOpen(restore);
         }
       } catch (Unavailable _) {
         // Without a leader, no token could be checked anyway.
@@ -126,11 +151,11 @@ public final class TokenGate {
     }
   }
 
-  private boolean isOpenElsewhere() {
+  private boolean isOpenElsewhere(long restore) {
     var yes = new CompletableFuture<Boolean>();
     var answers =
         config.members().get().stream()
-            .map(member -> network.call(member, IS_OPEN, Empty.getDefaultInstance(), TIMEOUT))
+            .map(member -> network.call(member, IS_OPEN, Int64Value.of(restore), TIMEOUT))
             .map(answer -> answer.thenApply(open -> open.getValue() && yes.complete(true)))
             .toArray(CompletableFuture<?>[]::new);
     scheduler.await(
@@ -139,7 +164,7 @@ public final class TokenGate {
   }
 
   public void requireOpen() {
-    if (!scheduler.await(opened, PATIENCE)) {
+    if (!opened.until(this::isOpen, PATIENCE)) {
       throw shut();
     }
   }
@@ -150,7 +175,7 @@ public final class TokenGate {
    * @param exempt is asked once this member has caught up
    */
   public void admitKey(BooleanSupplier exempt) {
-    if (!opened.isDone()) {
+    if (!isOpen()) {
       log.catchUp(TIMEOUT);
       if (!exempt.getAsBoolean()) {
         throw shut();
@@ -160,7 +185,7 @@ public final class TokenGate {
 
   private Unavailable shut() {
     return new Unavailable(
-        ("All gateways of %s have restarted, so it honors no token or given-out key until it has"
+        ("All gateways of %s have restarted or were restored, so it honors no token or given-out key until it has"
                 + " reached the coordinators and, if their ledger was restored, is no longer in"
                 + " doubt. If no folder was put back from a copy, its administrator can"
                 + " end this with aloof token resume.")

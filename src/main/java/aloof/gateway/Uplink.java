@@ -449,7 +449,7 @@ final class Uplink {
     void openGate() {
       if (doubtEnded
           || !Objects.requireNonNull(welcome).getWelcome().getIncarnations().hasAwaited()) {
-        tokens.open();
+        tokens.open(self.getRestore());
       }
     }
 

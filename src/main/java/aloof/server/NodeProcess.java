@@ -120,7 +120,7 @@ public final class NodeProcess {
     ViewRelay.serve(guarded, state);
     Gateway gateway = newGateway(seat, guarded, bank, incarnation, state);
     gate.complete(gateway.tokens());
-    gateway.tokens().whenOpen(context.trust::markComplete);
+    gateway.tokens().whenOpen(context.trust::markCompleteUnder);
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);

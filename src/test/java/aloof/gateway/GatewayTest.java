@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.proto.Incarnations;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -200,6 +201,19 @@ class GatewayTest {
     leader.link.close();
     sim.runFor(Duration.ofSeconds(1));
     assertEquals(notes, dials.get("c1").link.take(sim, FromBank::hasTrust).getTrust());
+  }
+
+  @Test
+  void aRestoreShutsTheGateUntilALedgerHasNoDoubtOfIt() {
+    assertTrue(sim.runUntil(gateway.tokens()::isOpen, Duration.ofSeconds(5)));
+    log.lastRestore = 5;
+    known = BankProgress.newBuilder().setIncarnations(Incarnations.newBuilder().setAwaited(1)).build();
+    welcome("c2");
+    sim.runFor(Duration.ofSeconds(5));
+    assertTrue(gateway.linked());
+    assertFalse(gateway.tokens().isOpen());
+    leader.receiver.accept(ToBank.newBuilder().setDoubtEnded(true).build());
+    assertTrue(sim.runUntil(gateway.tokens()::isOpen, Duration.ofSeconds(5)));
   }
 
   /** Or the ledger would send no history, for which a restored bank waits. */

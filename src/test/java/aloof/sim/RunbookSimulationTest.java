@@ -64,7 +64,7 @@ class RunbookSimulationTest {
         bug(
             "tokens wait for no word",
             "gateway/TokenGate.java",
-            "BoolValue.of(opened.isDone())",
+            "BoolValue.of(openUnder.contains(restore.getValue()))",
             "BoolValue.of(true)",
             "before its link"));
   }

@@ -1,5 +1,8 @@
 package aloof.server.process;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.ConcurrentHashMap;
+import aloof.task.Signal;
 import aloof.link.TrustLog;
 import aloof.model.Refusal;
 import aloof.proto.SignedNote;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its folder may have been put back, so a process that starts doesn't know them to be complete.
  * It hears that from the ledger, from the authority's folder, or from a member that knows.
+ * The ledger's word ends with a restore, since an emptied bank may have met an emptied ledger.
  */
 public final class TrustKeeper {
   public static final Method<TrustRequest, TrustReply> EXCHANGE =
@@ -56,8 +60,12 @@ public final class TrustKeeper {
   private final Path file;
   private final Supplier<List<String>> members;
   private final Network network;
-  private final Scheduler scheduler;
-  private final CompletableFuture<Boolean> complete = new CompletableFuture<>();
+  
+  private final Signal completed;
+  private final Set<Long> completeUnder = ConcurrentHashMap.newKeySet();
+  private volatile boolean vouched;
+  private volatile LongSupplier ownRestore = () -> 0;
+  private volatile long heardRestore;
   private final RateLimiter asks = RateLimiter.create(ASKS_PER_SECOND);
   private volatile @Nullable TrustLog log;
   private int turn;
@@ -74,7 +82,8 @@ public final class TrustKeeper {
     this.file = file;
     this.members = members;
     this.network = network;
-    this.scheduler = scheduler;
+    
+ completed = new Signal(scheduler);
 
     endpoint.serve(EXCHANGE, (_, request) -> answer(request));
   }
@@ -104,21 +113,19 @@ public final class TrustKeeper {
    * Asks members for the notes that the credentials lack. It never fails.
    *
    * @param offer has notes for them, in case the group has lost its data
-   * @param ifComplete runs once the notes of a member that lacks none are learned
+   * @param then is given each reply once its notes are learned
    */
   public static CompletableFuture<?> exchange(
       Credentials credentials,
       Network network,
       List<String> members,
       TrustRequest.Builder offer,
-      Runnable ifComplete) {
+      Consumer<TrustReply> then) {
     TrustRequest request = offer.setKnown(digest(credentials.trust().notes())).build();
     Consumer<TrustReply> learn =
         reply -> {
           credentials.learn(reply.getNotesList());
-          if (reply.getComplete()) {
-            ifComplete.run();
-          }
+          then.accept(reply);
         };
     return CompletableFuture.allOf(
         members.stream()
@@ -136,11 +143,13 @@ public final class TrustKeeper {
     TrustLog joined = new TrustLog(raft, note -> credentials.trust().accepts(note));
     joined.listen(() -> credentials.learn(joined.notes()));
     log = joined;
+ ownRestore = raft::lastRestore;
     return joined;
   }
 
   public void leaveLog() {
     log = null;
+ ownRestore = () -> 0;
   }
 
   /** For a process that has just started, and may have missed some. */
@@ -150,28 +159,50 @@ public final class TrustKeeper {
 
   private CompletableFuture<?> fetch(List<String> from, List<SignedNote> offered) {
     var offer = TrustRequest.newBuilder().addAllNotes(offered);
-    return exchange(credentials, network, from, offer, this::markComplete);
+    return exchange(credentials, network, from, offer, this::hear);
   }
 
-  public void markComplete() {
-    complete.complete(true);
+  private void hear(TrustReply reply) {
+    // A member that lags has yet to apply the restore.
+    if (reply.getRestore() != 0) {
+      heardRestore = reply.getRestore();
+    }
+    if (reply.getComplete()) {
+      vouched = true;
+    }
+    completeUnder.addAll(reply.getCompleteUnderList());
+    completed.fire();
+  }
+
+  public void markCompleteUnder(long restore) {
+    completeUnder.add(restore);
+    completed.fire();
+  }
+
+  private long restore() {
+    long own = ownRestore.getAsLong();
+    return own != 0 ? own : heardRestore;
+  }
+
+  private boolean isComplete() {
+    return vouched || completeUnder.contains(restore());
   }
 
   /** Whether this process lacks no revocation. Until it knows, it asks the members for a moment. */
   boolean awaitComplete() {
-    for (int i = 0; i < PATIENT_ASKS && !complete.isDone(); i++) {
+    for (int i = 0; i < PATIENT_ASKS && !isComplete(); i++) {
       if (asks.tryAcquire()) {
         var _ = fetch(members.get(), List.of());
       }
-      scheduler.await(complete, Duration.ofSeconds(1).dividedBy(ASKS_PER_SECOND));
+      completed.until(this::isComplete, Duration.ofSeconds(1).dividedBy(ASKS_PER_SECOND));
     }
-    return complete.isDone();
+    return isComplete();
   }
 
   /** Doesn't wait for any peer. */
   void step() {
     TrustLog own = log;
-    if (own == null || !complete.isDone()) {
+    if (own == null || !isComplete()) {
       List<String> current = members.get();
       turn = (turn + 1) % current.size();
       var _ = fetch(List.of(current.get(turn)), List.of());
@@ -192,10 +223,9 @@ public final class TrustKeeper {
     }
     credentials.learn(offered);
     save();
-    if (request.hasComplete() && !complete.isDone() && saysComplete(request.getComplete())) {
-      markComplete();
+    if (request.hasComplete() && !vouched && saysComplete(request.getComplete())) { vouched = true; completed.fire();
     }
-    TrustReply.Builder reply = TrustReply.newBuilder().setComplete(complete.isDone());
+    TrustReply.Builder reply = TrustReply.newBuilder().setComplete(vouched).addAllCompleteUnder(List.copyOf(completeUnder)).setRestore(restore());
     List<SignedNote> all = credentials.trust().notes();
     return reply.addAllNotes(digest(all) == request.getKnown() ? List.of() : all).build();
   }
