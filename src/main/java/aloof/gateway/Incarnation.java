@@ -178,6 +178,11 @@ public final class Incarnation implements StateMachine {
     return self.getWaiting() || self.getShutOut();
   }
 
+  /** Whether this copy may never get a link, and can still be backed up. */
+  public boolean isOnlyForBackups() {
+    return isTurnedAway() && !lacksSafeguards(current());
+  }
+
   /**
    * An endpoint whose methods answer commands only while this copy may.
    *

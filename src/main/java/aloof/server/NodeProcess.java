@@ -1,5 +1,6 @@
 package aloof.server;
 
+import aloof.server.process.StoreGate;
 import aloof.gateway.BacktestService;
 import aloof.gateway.CertificateNotary;
 import aloof.gateway.Gateway;
@@ -53,12 +54,14 @@ import org.jspecify.annotations.Nullable;
 public final class NodeProcess {
   private final ProcessContext context;
   private final ProcessConfig config;
-  private final BankNode node;
+  private final StoreGate store;
+ private final BankNode node;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
     this.config = context.config;
-    this.node = newNode();
+    this.store = new StoreGate(context.credentials, context.seats::addresses, context.network, context.scheduler);
+ this.node = newNode();
   }
 
   /** Starts a node, which runs until the JVM ends. */
@@ -83,8 +86,10 @@ public final class NodeProcess {
     KeyGate keys = new KeyGate(context.trust);
     context.endpoint.guard(
         (caller, method) -> {
-          // These wait for the token gate, or the authority has just made them.
-          if (!caller.isGivenOut() && caller.role() != Role.BACKUP) {
+          if (caller.isGivenOut()) {
+            store.admit(caller, method);
+          } else if (caller.role() != Role.BACKUP) {
+            // The authority has only just made the folder's own backup key.
             keys.admit(caller, method);
           }
         });
@@ -121,6 +126,8 @@ public final class NodeProcess {
     Gateway gateway = newGateway(seat, guarded, bank, incarnation, state);
     gate.complete(gateway.tokens());
     gateway.tokens().whenOpen(context.trust::markCompleteUnder);
+    store.answerNodes(
+        seat, role -> gateway.tokens().admitKey(() -> role == Role.BACKUP && incarnation.isOnlyForBackups()));
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);
@@ -236,9 +243,7 @@ public final class NodeProcess {
             new FileDisk(context.data.resolve("pieces")),
             new FileDisk(context.data.resolve("index")),
             new Memory(),
-            null,
-            context.network,
-            context.endpoint,
+            null, context.network, store.watch(context.endpoint),
             context.scheduler);
     context.scheduler.start("warm-up", node::warmUp);
     return node;
