@@ -1,5 +1,8 @@
 package aloof.server.setup;
 
+import aloof.proto.TrustReply;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import aloof.model.Refusal;
 import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
@@ -20,7 +23,8 @@ import java.util.function.Supplier;
 
 /**
  * A folder's calls to one site. It compares revocations with the members at once, and again after a
- * failed call, since they may have restarted. It never waits for that.
+ * failed call, since they may have restarted. A folder with the authority made them all, so it
+ * never waits for that. Any other first hears a majority, or its calls might go to a revoked member.
  */
 final class FolderNetwork implements Network, AutoCloseable {
   private final GrpcNetwork network;
@@ -29,6 +33,7 @@ final class FolderNetwork implements Network, AutoCloseable {
   private final Supplier<List<String>> members;
   private final Scheduler scheduler;
   private final RateLimiter repeats = RateLimiter.create(1);
+ private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
 
   FolderNetwork(
       GrpcNetwork network,
@@ -58,13 +63,36 @@ final class FolderNetwork implements Network, AutoCloseable {
       }
     }
     offer.addAllNotes(credentials.trust().notes());
-    var _ = TrustKeeper.exchange(credentials, network, members.get(), offer, () -> {});
+    if (offer.hasComplete()) {
+      informed.complete(true);
+    }
+    List<String> asked = members.get();
+    var answers = new AtomicInteger();
+    Consumer<TrustReply> count =
+        _ -> {
+          keepHeard(site);
+          if (answers.incrementAndGet() > asked.size() / 2) {
+            informed.complete(true);
+          }
+        };
+    // Without a majority it goes by what it has, so that it can still say how the site is.
+    var _ = TrustKeeper.exchange(credentials, network, asked, offer, count).thenRun(() -> informed.complete(true));
+  }
+
+  private synchronized void keepHeard(String site) {
+    try {
+      if (!layout.authority(site).exist()) {
+        layout.keepHeard(site, credentials.trust().notes());
+      }
+    } catch (UncheckedIOException _) {
+      // A read-only folder hears them anew each time.
+    }
   }
 
   @Override
   public <Q extends Message, R extends Message> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
-    CompletableFuture<R> reply = network.call(address, method, request, timeout);
+    CompletableFuture<R> reply = informed.thenCompose(_ -> network.call(address, method, request, timeout));
     var _ =
         reply.whenComplete(
             (_, failure) -> {

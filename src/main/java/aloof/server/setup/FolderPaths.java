@@ -1,5 +1,8 @@
 package aloof.server.setup;
 
+import aloof.rpc.Trust;
+import java.util.Optional;
+import java.util.stream.Stream;
 import aloof.proto.SignedNote;
 import aloof.rpc.Caller;
 import aloof.server.process.TrustKeeper;
@@ -162,8 +165,26 @@ public record FolderPaths(Path dir) {
     return Path.of(authority(site).stem() + ".issued");
   }
 
+  /** What a folder without the site's authority has heard of its revocations. */
+  Path heardRevocations(String site) {
+    return Path.of(client(site).stem() + ".revocations");
+  }
+
   /** The site's revocations that this folder knows of. */
   List<SignedNote> notes(String site) {
-    return TrustKeeper.read(revocations(site)).orElse(List.of());
+    return Stream.of(revocations(site), heardRevocations(site))
+        .flatMap(file -> TrustKeeper.read(file).orElse(List.of()).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Leaves out those that name people, since a command only needs to know the machines'. */
+  void keepHeard(String site, List<SignedNote> notes) {
+    List<SignedNote> shared = notes.stream().filter(note -> Trust.Note.of(note).says().getShared()).toList();
+    if (shared.isEmpty()) {
+      delete(heardRevocations(site));
+    } else if (!TrustKeeper.read(heardRevocations(site)).equals(Optional.of(shared))) {
+      TrustKeeper.store(heardRevocations(site), shared);
+    }
   }
 }

@@ -172,6 +172,7 @@ public final class KeyIssuer {
     write(folder.keyOf(holder), issued);
     Configs.writeText(folder.authorities(), Pem.of(Pem.readCertificates(layout.authorities())));
     folder.forgetSeating(holder.bank());
+ folder.keepHeard(holder.bank(), layout.notes(holder.bank()));
     Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
   }
 

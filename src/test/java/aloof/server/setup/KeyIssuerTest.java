@@ -1,5 +1,16 @@
 package aloof.server.setup;
 
+import org.junit.jupiter.api.extension.RegisterExtension;
+import aloof.testing.TestKeys;
+import aloof.task.ThreadScheduler;
+import aloof.model.Unavailable;
+import aloof.proto.TrustReply;
+import aloof.proto.SignedNote;
+import aloof.rpc.Traffic;
+import aloof.rpc.CopyId;
+import aloof.rpc.GrpcEndpoint;
+import aloof.rpc.Opened;
+import aloof.rpc.Credentials;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -41,6 +52,7 @@ class KeyIssuerTest {
   private static final Caller ANN = new Caller(Role.AUDITOR, BANK, "ann");
 
   @TempDir Path temp;
+ @RegisterExtension final Opened opened = new Opened();
 
   private FolderPaths layout() {
     return new FolderPaths(temp.resolve("site"));
@@ -105,8 +117,40 @@ class KeyIssuerTest {
     assertFalse(Files.exists(temp.resolve("out")));
   }
 
-  @Test
-  void aRevocationTakesInAllKeysSoFarThoughOneCameFromAFastClock() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeysFolderCallsNoMemberThatWasRevokedBeforeOrAfterItsMaking(boolean before) {
+    var all = Revocation.newBuilder().setName("stolen").setStartingBefore(Long.MAX_VALUE);
+    var notes =
+        List.of(keys().authority(BANK).sign(TrustNote.newBuilder().setShared(true).addRevoked(all).build()));
+    if (before) {
+      TrustKeeper.store(layout().revocations(BANK), notes);
+    }
+    var _ = issue();
+    var told = new CompletableFuture<List<SignedNote>>();
+    String stolen = serve("stolen", CompletableFuture.completedFuture(List.of()));
+    List<String> members = List.of(stolen, serve("sound", told));
+    var folder = new FolderPaths(temp.resolve("ann"));
+    var files = folder.keyOf(ANN);
+    var ann = Credentials.load(files.certificate(), files.key(), folder.authorities(), folder.notes(BANK));
+    var scheduler = opened.keep(new ThreadScheduler());
+    var network = opened.keep(new FolderNetwork(TestKeys.network(ann), ann, folder, () -> members, scheduler));
+    var first = network.call(stolen, TrustKeeper.EXCHANGE, TrustKeeper.EXCHANGE.request(), Duration.ofMinutes(1));
+    scheduler.await(first, Duration.ofMillis(500));
+    told.complete(before ? List.of() : notes);
+    assertThrows(Unavailable.class, () -> scheduler.join(first));
+    assertEquals(notes, folder.notes(BANK));
+  }
+
+  private String serve(String name, CompletableFuture<List<SignedNote>> notes) {
+    Credentials own = keys().authority(BANK).credentials(new Caller(Role.GATEWAY, BANK, name));
+    var endpoint = opened.keep(new GrpcEndpoint(own, CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
+    endpoint.serve(TrustKeeper.EXCHANGE, (_, _) -> TrustReply.newBuilder().addAllNotes(notes.join()).build());
+    endpoint.start();
+    return "127.0.0.1:" + endpoint.port();
+  }
+
+  @Test void aRevocationTakesInAllKeysSoFarThoughOneCameFromAFastClock() {
     X509Certificate fast = issueWithAClockAhead(Duration.ofHours(2));
     X509Certificate later = issue();
     revoke(later, Instant.now());
