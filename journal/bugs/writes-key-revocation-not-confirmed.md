@@ -11,4 +11,4 @@ The bank's folder was then put back, and its link opened the gate to both the ke
 
 **Test** `TokenGateTest.soIsThatOfAKeyAndThatByTheAdministratorsWord`, which failed first.
 
-**What is left** A revocation that shuts out all of a bank's gateways, such as its only one, can't be confirmed, and exits with 0 as before.
+**What is left** A revocation that shuts out all of a bank's gateways, such as its only one, can't be confirmed, and exited with 0 [until 0.6.0](chase-last-gateways-revocation-unconfirmed.md).

@@ -6,26 +6,40 @@ import aloof.rpc.Caller;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.server.local.Launcher;
+import aloof.testing.TestCluster;
+import aloof.web.Http;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaConstructorCall;
 import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.domain.JavaStaticInitializer;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
-/** Whoever adds a call, or lets another role make one, must say so in roles.txt. */
+/** Whoever adds a call or a route, or lets another role use one, must say so in roles.txt. */
 class RolesTest {
+  private static final int CALL_CELLS = 3;
+  private static final int ROUTE_CELLS = 2;
+  private static final Pattern QUOTED = Pattern.compile("`([^`]+)`");
   private static final JavaClasses PRODUCT =
       new ClassFileImporter().importPath(Launcher.home().resolve("classes"));
 
@@ -52,21 +66,120 @@ class RolesTest {
           Field field = each.reflect();
           field.setAccessible(true);
           var call = (Method<?, ?>) field.get(null);
-          calls.put(call.name(), String.join(" ", Maps.filterValues(KEYS, call::admits).keySet()));
+          Set<String> keys = Maps.filterValues(KEYS, call::admits).keySet();
+          calls.put(call.name(), keys.equals(KEYS.keySet()) ? "all" : String.join(" ", keys));
         }
       }
     }
-    assertListed(calls);
+    assertListed(listed(CALL_CELLS), calls);
   }
 
-  private static void assertListed(Map<String, String> found) throws IOException {
-    SortedMap<String, String> listed = new TreeMap<>();
-    for (String line : Files.readAllLines(Path.of("src/test/resources/roles.txt"))) {
-      List<String> cells = Splitter.on('|').trimResults().splitToList(line);
-      if (cells.size() > 1) {
-        listed.put(cells.get(0), cells.get(1));
+  @Test
+  void noOtherCallIsMadeThanThoseConstants() {
+    Set<String> factories =
+        PRODUCT.get(Method.class).getConstructorCallsToSelf().stream()
+            .map(JavaConstructorCall::getOrigin)
+            .filter(origin -> !(origin instanceof JavaStaticInitializer))
+            .map(origin -> origin.getOwner().getSimpleName() + "." + origin.getName())
+            .collect(Collectors.toSet());
+    assertEquals(
+        Set.of(
+            "Method.<init>",
+            "BankCalls.method",
+            "BackupService.method",
+            "LoadConfirmer.relayed",
+            "MemberCalls.method"),
+        factories);
+  }
+
+  @Test
+  void everyRouteIsListedWithItsRoles(@TempDir Path dir) throws IOException {
+    try (TestCluster cluster = TestCluster.start(dir, 1, 1)) {
+      SortedMap<String, String> routes = new TreeMap<>();
+      JsonNode paths = Http.admin(cluster, "bank-01").get("/openapi.json").ok().path("paths");
+      for (var path : paths.properties()) {
+        for (var route : path.getValue().properties()) {
+          routes.put(
+              route.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey(),
+              route
+                  .getValue()
+                  .path("security")
+                  .valueStream()
+                  .map(each -> each.at("/token/0").asString())
+                  .sorted()
+                  .collect(Collectors.joining(" ")));
+        }
+      }
+      assertListed(listed(ROUTE_CELLS), routes);
+    }
+  }
+
+  @Test
+  void theManualGivesAKeyARightIfAndOnlyIfItMayMakeItsCalls() throws IOException {
+    List<List<String>> table = table("docs/deployment.md");
+    assertEquals(4, table.size());
+    for (List<String> call : listed(CALL_CELLS)) {
+      for (List<String> row : table) {
+        String may = row.get(1).toLowerCase(Locale.ROOT);
+        assertEquals(
+            words(call.get(1)).containsAll(words(row.get(0))),
+            Splitter.on(", ").omitEmptyStrings().splitToStream(call.get(2)).anyMatch(may::contains),
+            call.get(0) + " for " + row.get(0));
       }
     }
-    assertEquals("equal", Maps.difference(listed, found).toString(), "The list is on the left.");
+  }
+
+  @Test
+  void theManualGivesEachRouteItsRoles() throws IOException {
+    List<List<String>> table = table("docs/api.md");
+    for (List<String> route : listed(ROUTE_CELLS)) {
+      Set<String> roles = new TreeSet<>();
+      for (List<String> row : table) {
+        if (QUOTED
+            .matcher(row.get(1))
+            .results()
+            .anyMatch(path -> covers(path.group(1), route.get(0)))) {
+          roles.addAll(words(row.get(0).replace("all", "analyst auditor loader operator")));
+        }
+      }
+      assertEquals(route.get(1), String.join(" ", roles), route.get(0));
+    }
+  }
+
+  /** A path in the manual stands for all under it, and for every method unless it names one. */
+  private static boolean covers(String path, String route) {
+    return (route.replace("/v1", "") + "/")
+        .contains((path.startsWith("/") ? " " : "") + path + "/");
+  }
+
+  private static List<String> words(String cell) {
+    return Splitter.onPattern("\\W").omitEmptyStrings().splitToList(cell);
+  }
+
+  private static List<String> cells(String line) {
+    return Splitter.on('|').trimResults().splitToList(line);
+  }
+
+  /** The rows of a page's table of roles. */
+  private static List<List<String>> table(String page) throws IOException {
+    return Files.readAllLines(Path.of(page)).stream()
+        .dropWhile(line -> !line.startsWith("| Role |"))
+        .skip(2)
+        .takeWhile(line -> line.startsWith("|"))
+        .map(line -> cells(line.substring(1)))
+        .toList();
+  }
+
+  private static List<List<String>> listed(int cells) throws IOException {
+    return Files.readAllLines(Path.of("src/test/resources/roles.txt")).stream()
+        .map(RolesTest::cells)
+        .filter(row -> row.size() == cells)
+        .toList();
+  }
+
+  private static void assertListed(List<List<String>> rows, Map<String, String> found) {
+    Map<String, String> listed =
+        rows.stream().collect(Collectors.toMap(List::getFirst, row -> row.get(1)));
+    assertEquals("equal", Maps.difference(listed, found).toString(), "roles.txt is on the left.");
   }
 }

@@ -1,9 +1,5 @@
 package aloof.gateway;
 
-import com.google.protobuf.Int64Value;
-import java.util.function.LongConsumer;
-import java.util.concurrent.ConcurrentHashMap;
-import aloof.task.Signal;
 import aloof.model.Unavailable;
 import aloof.proto.NewRevocations;
 import aloof.proto.TokenResumption;
@@ -13,14 +9,17 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.task.Scheduler;
+import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps a bank from honoring tokens and given-out keys while it may lack a revocation. Folders that
@@ -43,7 +42,8 @@ public final class TokenGate {
 
   private static final Method<Int64Value, BoolValue> IS_OPEN =
       new Method<>(
-          "gateway.HonorsTokens", Int64Value.getDefaultInstance(),
+          "gateway.HonorsTokens",
+          Int64Value.getDefaultInstance(),
           BoolValue.getDefaultInstance(),
           Set.of(Role.GATEWAY));
 
@@ -77,7 +77,7 @@ public final class TokenGate {
     this.noteRestart = noteRestart;
     this.network = network;
     this.scheduler = scheduler;
- opened = new Signal(scheduler);
+    opened = new Signal(scheduler);
   }
 
   void serve(Endpoint endpoint) {
@@ -87,7 +87,7 @@ public final class TokenGate {
         (caller, word) -> {
           log.catchUp(TIMEOUT);
           long restore = log.lastRestore();
- List<Long> ids =
+          List<Long> ids =
               word.getRevokeList().stream().flatMap(each -> revoked.find(each).stream()).toList();
           if (!ids.isEmpty()) {
             revoked.recover(ids);
@@ -99,7 +99,7 @@ public final class TokenGate {
             noteRestart.run();
           }
           open(restore);
- return NewRevocations.newBuilder().addAllTokens(ids).build();
+          return NewRevocations.newBuilder().addAllTokens(ids).build();
         });
   }
 

@@ -98,7 +98,8 @@ public final class Authority {
   }
 
   /** Issues a web server's certificate, which is of no use for calls between processes. */
-  public KeyChain issueHttps(String name, List<String> hosts, Instant start, Duration life) { return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, start, life);
+  public KeyChain issueHttps(String name, List<String> hosts, Instant start, Duration life) {
+    return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, start, life);
   }
 
   /** Issues credentials in memory, for a new authority that has revoked nothing. */

@@ -1,6 +1,5 @@
 package aloof.server;
 
-import aloof.server.process.StoreGate;
 import aloof.gateway.BacktestService;
 import aloof.gateway.CertificateNotary;
 import aloof.gateway.Gateway;
@@ -25,6 +24,7 @@ import aloof.server.process.Configs;
 import aloof.server.process.DataFolder;
 import aloof.server.process.KeyGate;
 import aloof.server.process.ProcessContext;
+import aloof.server.process.StoreGate;
 import aloof.server.succession.HeldSeat;
 import aloof.server.succession.SeatKeeper;
 import aloof.server.succession.Succession;
@@ -55,13 +55,15 @@ public final class NodeProcess {
   private final ProcessContext context;
   private final ProcessConfig config;
   private final StoreGate store;
- private final BankNode node;
+  private final BankNode node;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
     this.config = context.config;
-    this.store = new StoreGate(context.credentials, context.seats::addresses, context.network, context.scheduler);
- this.node = newNode();
+    this.store =
+        new StoreGate(
+            context.credentials, context.seats::addresses, context.network, context.scheduler);
+    this.node = newNode();
   }
 
   /** Starts a node, which runs until the JVM ends. */
@@ -127,7 +129,9 @@ public final class NodeProcess {
     gate.complete(gateway.tokens());
     gateway.tokens().whenOpen(context.trust::markCompleteUnder);
     store.answerNodes(
-        seat, role -> gateway.tokens().admitKey(() -> role == Role.BACKUP && incarnation.isOnlyForBackups()));
+        seat,
+        role ->
+            gateway.tokens().admitKey(() -> role == Role.BACKUP && incarnation.isOnlyForBackups()));
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);
@@ -243,7 +247,9 @@ public final class NodeProcess {
             new FileDisk(context.data.resolve("pieces")),
             new FileDisk(context.data.resolve("index")),
             new Memory(),
-            null, context.network, store.watch(context.endpoint),
+            null,
+            context.network,
+            store.watch(context.endpoint),
             context.scheduler);
     context.scheduler.start("warm-up", node::warmUp);
     return node;

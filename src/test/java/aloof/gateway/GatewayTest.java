@@ -1,6 +1,5 @@
 package aloof.gateway;
 
-import aloof.proto.Incarnations;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -31,6 +30,7 @@ import aloof.proto.BankTally;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
+import aloof.proto.Incarnations;
 import aloof.proto.LinkHello;
 import aloof.proto.Measure;
 import aloof.proto.Points;
@@ -207,7 +207,8 @@ class GatewayTest {
   void aRestoreShutsTheGateUntilALedgerHasNoDoubtOfIt() {
     assertTrue(sim.runUntil(gateway.tokens()::isOpen, Duration.ofSeconds(5)));
     log.lastRestore = 5;
-    known = BankProgress.newBuilder().setIncarnations(Incarnations.newBuilder().setAwaited(1)).build();
+    known =
+        BankProgress.newBuilder().setIncarnations(Incarnations.newBuilder().setAwaited(1)).build();
     welcome("c2");
     sim.runFor(Duration.ofSeconds(5));
     assertTrue(gateway.linked());

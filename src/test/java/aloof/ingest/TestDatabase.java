@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -21,6 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 
 /** A real database of the test's own. A server is on a free loopback port, and offers TLS. */
@@ -41,7 +41,12 @@ abstract class TestDatabase {
       port = socket.getLocalPort();
     }
     Authority issuer = Authority.create("bank-01");
-    KeyChain server = issuer.issueHttps("database", List.of("localhost"), Authority.startOf(Instant.now()), Authority.HOLDER_LIFE);
+    KeyChain server =
+        issuer.issueHttps(
+            "database",
+            List.of("localhost"),
+            Authority.startOf(Instant.now()),
+            Authority.HOLDER_LIFE);
     authority = Files.writeString(dir.resolve("ca.pem"), Pem.of(issuer.own().certificate()));
     Files.writeString(dir.resolve("server.crt"), Pem.of(server.certificate()));
     Path key = Files.writeString(dir.resolve("server.key"), Pem.of(server.key()));

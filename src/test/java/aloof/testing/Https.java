@@ -1,6 +1,5 @@
 package aloof.testing;
 
-import aloof.web.http.ApiClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;

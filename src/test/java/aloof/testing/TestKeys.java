@@ -1,14 +1,14 @@
 package aloof.testing;
 
-import io.helidon.common.tls.Tls;
-import java.nio.file.Path;
-import java.net.http.HttpClient;
-import aloof.web.http.ApiClient;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Traffic;
+import aloof.web.http.ApiClient;
 import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.helidon.common.tls.Tls;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import javax.net.ssl.KeyManager;
@@ -31,6 +31,7 @@ public final class TestKeys {
 
   /** A browser that trusts these authorities, and like any knows of no revocation. */
   public static HttpClient browser(Path authorities) {
-    return ApiClient.over(Tls.builder().trust(ApiClient.certificates(authorities)).build().sslContext());
+    return ApiClient.over(
+        Tls.builder().trust(ApiClient.certificates(authorities)).build().sslContext());
   }
 }

@@ -1,10 +1,9 @@
 package aloof.web;
 
-import aloof.testing.TestKeys;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.TestCluster;
-import aloof.web.http.ApiClient;
+import aloof.testing.TestKeys;
 import aloof.web.http.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

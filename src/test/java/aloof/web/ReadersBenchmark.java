@@ -1,11 +1,10 @@
 package aloof.web;
 
-import aloof.testing.TestKeys;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
-import aloof.web.http.ApiClient;
+import aloof.testing.TestKeys;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.math.Quantiles;

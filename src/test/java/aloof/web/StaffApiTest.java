@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Unavailable;
 import aloof.proto.StoredAccess;
 import aloof.rpc.KeyChain;
+import aloof.rpc.Trust;
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
 import aloof.web.http.ApiClient;
@@ -306,9 +307,10 @@ class StaffApiTest {
         });
     cutOff.start();
     String first = "https://127.0.0.1:" + cutOff.getAddress().getPort();
-    Path authorities = cluster.folder().caCertificate();
-    try (var client = new ApiClient(List.of(first, admin.origin()), authorities, admin.token());
-        var alone = new ApiClient(List.of(first), authorities, admin.token())) {
+    Trust trust = cluster.folder().trust("bank-01");
+    try (var client =
+            new ApiClient(List.of(first, admin.origin()), trust, "bank-01", admin.token());
+        var alone = new ApiClient(List.of(first), trust, "bank-01", admin.token())) {
       JsonNode issued =
           client.call("POST", "/v1/tokens", Map.of("name", "Cy", "roles", List.of("analyst")));
       String path = "/v1/tokens/" + issued.at("/account/id").asString();

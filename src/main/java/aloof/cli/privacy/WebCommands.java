@@ -52,7 +52,7 @@ public final class WebCommands {
 
     JsonNode call(String method, String path, Map<String, Object> body) {
       try (ClusterFolder folder = cluster.open()) {
-        
+
         String token =
             Optional.ofNullable(System.getenv(TOKEN))
                 .or(() -> folder.token(bank))

@@ -51,7 +51,10 @@ public final class StoreGate {
   private final Map<Role, Long> admittedAt = new ConcurrentHashMap<>();
 
   public StoreGate(
-      Credentials credentials, Supplier<List<String>> members, Network network, Scheduler scheduler) {
+      Credentials credentials,
+      Supplier<List<String>> members,
+      Network network,
+      Scheduler scheduler) {
     this.credentials = credentials;
     this.members = new Failover<>(scheduler, members, Duration.ZERO, RETRY);
     this.network = network;

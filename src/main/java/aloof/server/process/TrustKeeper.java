@@ -1,8 +1,5 @@
 package aloof.server.process;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.ConcurrentHashMap;
-import aloof.task.Signal;
 import aloof.link.TrustLog;
 import aloof.model.Refusal;
 import aloof.proto.SignedNote;
@@ -17,6 +14,7 @@ import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.rpc.Trust;
 import aloof.task.Scheduler;
+import aloof.task.Signal;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +27,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * hold from the moment that it starts again.
  *
  * <p>Its folder may have been put back, so a process that starts doesn't know them to be complete.
- * It hears that from the ledger, from the authority's folder, or from a member that knows.
- * The ledger's word ends with a restore, since an emptied bank may have met an emptied ledger.
+ * It hears that from the ledger, from the authority's folder, or from a member that knows. The
+ * ledger's word ends with a restore, since an emptied bank may have met an emptied ledger.
  */
 public final class TrustKeeper {
   public static final Method<TrustRequest, TrustReply> EXCHANGE =
@@ -60,7 +60,7 @@ public final class TrustKeeper {
   private final Path file;
   private final Supplier<List<String>> members;
   private final Network network;
-  
+
   private final Signal completed;
   private final Set<Long> completeUnder = ConcurrentHashMap.newKeySet();
   private volatile boolean vouched;
@@ -82,8 +82,8 @@ public final class TrustKeeper {
     this.file = file;
     this.members = members;
     this.network = network;
-    
- completed = new Signal(scheduler);
+
+    completed = new Signal(scheduler);
 
     endpoint.serve(EXCHANGE, (_, request) -> answer(request));
   }
@@ -143,13 +143,13 @@ public final class TrustKeeper {
     TrustLog joined = new TrustLog(raft, note -> credentials.trust().accepts(note));
     joined.listen(() -> credentials.learn(joined.notes()));
     log = joined;
- ownRestore = raft::lastRestore;
+    ownRestore = raft::lastRestore;
     return joined;
   }
 
   public void leaveLog() {
     log = null;
- ownRestore = () -> 0;
+    ownRestore = () -> 0;
   }
 
   /** For a process that has just started, and may have missed some. */
@@ -223,9 +223,15 @@ public final class TrustKeeper {
     }
     credentials.learn(offered);
     save();
-    if (request.hasComplete() && !vouched && saysComplete(request.getComplete())) { vouched = true; completed.fire();
+    if (request.hasComplete() && !vouched && saysComplete(request.getComplete())) {
+      vouched = true;
+      completed.fire();
     }
-    TrustReply.Builder reply = TrustReply.newBuilder().setComplete(vouched).addAllCompleteUnder(List.copyOf(completeUnder)).setRestore(restore());
+    TrustReply.Builder reply =
+        TrustReply.newBuilder()
+            .setComplete(vouched)
+            .addAllCompleteUnder(List.copyOf(completeUnder))
+            .setRestore(restore());
     List<SignedNote> all = credentials.trust().notes();
     return reply.addAllNotes(digest(all) == request.getKnown() ? List.of() : all).build();
   }

@@ -36,7 +36,8 @@ final class CertificateStarts {
 
   /** The start for a certificate that goes with another. */
   static Instant notBefore(Optional<X509Certificate> other, Instant now) {
-    return latest(Authority.startOf(now), other.map(each -> each.getNotBefore().toInstant()).stream(), now);
+    return latest(
+        Authority.startOf(now), other.map(each -> each.getNotBefore().toInstant()).stream(), now);
   }
 
   /** Takes back a holder's newest certificate, and all that were issued before it or before now. */

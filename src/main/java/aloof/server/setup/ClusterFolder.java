@@ -1,10 +1,5 @@
 package aloof.server.setup;
 
-import java.util.stream.Stream;
-import aloof.proto.SeatHolder;
-import aloof.rpc.Pem;
-import aloof.rpc.Trust;
-import aloof.web.http.ApiClient;
 import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -13,6 +8,7 @@ import aloof.proto.CertificateReport;
 import aloof.proto.CertificateReport.Certificate.Use;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
+import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
 import aloof.raft.membership.SeatingFile;
 import aloof.raft.membership.Seats;
@@ -22,7 +18,9 @@ import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.rpc.Pem;
 import aloof.rpc.Traffic;
+import aloof.rpc.Trust;
 import aloof.server.process.Configs;
 import aloof.server.process.DataFolder;
 import aloof.server.process.Expiries;
@@ -31,6 +29,7 @@ import aloof.server.setup.FolderPaths.KeyFiles;
 import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import aloof.web.http.ApiClient;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
@@ -48,6 +47,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A {@code --cluster} folder: the addresses and credentials with which commands act. */
 public final class ClusterFolder implements AutoCloseable {
@@ -132,19 +132,23 @@ public final class ClusterFolder implements AutoCloseable {
    * signed its HTTPS certificate, and then the handshake doesn't show that.
    */
   public ApiClient api(String bank, String token) {
-    List<SeatHolder> holders = seating(layout.backup(bank).exist() ? bank : known(bank)).getHoldersList();
+    List<SeatHolder> holders =
+        seating(layout.backup(bank).exist() ? bank : known(bank)).getHoldersList();
     Trust trust = trust(bank);
     List<String> origins =
         holders.stream()
             .filter(
                 holder -> {
                   Path file = layout.process(holder.getName()).certificate();
-                  return !Files.exists(file) || !trust.revokes(Pem.readCertificates(file).getFirst());
+                  return !Files.exists(file)
+                      || !trust.revokes(Pem.readCertificates(file).getFirst());
                 })
             .map(holder -> origin(bank, holder.getAddress()))
             .toList();
     if (origins.isEmpty()) {
-      throw new Unavailable("All gateways of %s are revoked. Give one a new key with aloof setup renew --name.".formatted(bank));
+      throw new Unavailable(
+          "All gateways of %s are revoked. Give one a new key with aloof setup renew --name."
+              .formatted(bank));
     }
     return new ApiClient(origins, trust, bank, token);
   }
@@ -153,7 +157,9 @@ public final class ClusterFolder implements AutoCloseable {
   public Trust trust(String site) {
     return Trust.of(
         Pem.readCertificates(layout.authorities()),
-        Stream.concat(layout.notes(site).stream(), loaded.stream().flatMap(key -> key.trust().notes().stream()))
+        Stream.concat(
+                layout.notes(site).stream(),
+                loaded.stream().flatMap(key -> key.trust().notes().stream()))
             .distinct()
             .toList());
   }

@@ -1,11 +1,9 @@
 package aloof.server.setup;
 
-import aloof.proto.TrustReply;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicInteger;
 import aloof.model.Refusal;
 import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
+import aloof.proto.TrustReply;
 import aloof.proto.TrustRequest;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
@@ -19,12 +17,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * A folder's calls to one site. It compares revocations with the members at once, and again after a
  * failed call, since they may have restarted. A folder with the authority made them all, so it
- * never waits for that. Any other first hears a majority, or its calls might go to a revoked member.
+ * never waits for that. Any other first hears a majority, or its calls might go to a revoked
+ * member.
  */
 final class FolderNetwork implements Network, AutoCloseable {
   private final GrpcNetwork network;
@@ -33,7 +34,7 @@ final class FolderNetwork implements Network, AutoCloseable {
   private final Supplier<List<String>> members;
   private final Scheduler scheduler;
   private final RateLimiter repeats = RateLimiter.create(1);
- private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
 
   FolderNetwork(
       GrpcNetwork network,
@@ -76,7 +77,9 @@ final class FolderNetwork implements Network, AutoCloseable {
           }
         };
     // Without a majority it goes by what it has, so that it can still say how the site is.
-    var _ = TrustKeeper.exchange(credentials, network, asked, offer, count).thenRun(() -> informed.complete(true));
+    var _ =
+        TrustKeeper.exchange(credentials, network, asked, offer, count)
+            .thenRun(() -> informed.complete(true));
   }
 
   private synchronized void keepHeard(String site) {
@@ -92,7 +95,8 @@ final class FolderNetwork implements Network, AutoCloseable {
   @Override
   public <Q extends Message, R extends Message> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
-    CompletableFuture<R> reply = informed.thenCompose(_ -> network.call(address, method, request, timeout));
+    CompletableFuture<R> reply =
+        informed.thenCompose(_ -> network.call(address, method, request, timeout));
     var _ =
         reply.whenComplete(
             (_, failure) -> {

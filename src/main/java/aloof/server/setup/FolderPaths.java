@@ -1,16 +1,16 @@
 package aloof.server.setup;
 
-import aloof.rpc.Trust;
-import java.util.Optional;
-import java.util.stream.Stream;
 import aloof.proto.SignedNote;
 import aloof.rpc.Caller;
+import aloof.rpc.Trust;
 import aloof.server.process.TrustKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Where things are in a cluster's folder. A machine needs only {@code config/NAME.*} and {@code
@@ -180,7 +180,8 @@ public record FolderPaths(Path dir) {
 
   /** Leaves out those that name people, since a command only needs to know the machines'. */
   void keepHeard(String site, List<SignedNote> notes) {
-    List<SignedNote> shared = notes.stream().filter(note -> Trust.Note.of(note).says().getShared()).toList();
+    List<SignedNote> shared =
+        notes.stream().filter(note -> Trust.Note.of(note).says().getShared()).toList();
     if (shared.isEmpty()) {
       delete(heardRevocations(site));
     } else if (!TrustKeeper.read(heardRevocations(site)).equals(Optional.of(shared))) {

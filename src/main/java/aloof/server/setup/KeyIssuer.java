@@ -172,7 +172,7 @@ public final class KeyIssuer {
     write(folder.keyOf(holder), issued);
     Configs.writeText(folder.authorities(), Pem.of(Pem.readCertificates(layout.authorities())));
     folder.forgetSeating(holder.bank());
- folder.keepHeard(holder.bank(), layout.notes(holder.bank()));
+    folder.keepHeard(holder.bank(), layout.notes(holder.bank()));
     Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
   }
 
@@ -254,10 +254,14 @@ public final class KeyIssuer {
     if (!files.exist() || Subject.isOurs(Pem.readCertificates(files.certificate()).getFirst())) {
       // One certificate verifies all the pages of a local cluster.
       List<String> hosts = List.of(Configs.address(entry.getAddress()).getHost(), "localhost");
-      // Not before the machine's other certificate, so that a revocation which spares that spares both.
+      // Not before the machine's other certificate, so that a revocation which spares that spares
+      // both.
       Instant start =
-          CertificateStarts.notBefore(readIfSound(layout.process(entry.getName()).certificate()), Instant.now());
-      write(files, authority(local ? "" : entry.getBank()).issueHttps(entry.getName(), hosts, start, life));
+          CertificateStarts.notBefore(
+              readIfSound(layout.process(entry.getName()).certificate()), Instant.now());
+      write(
+          files,
+          authority(local ? "" : entry.getBank()).issueHttps(entry.getName(), hosts, start, life));
     }
   }
 

@@ -190,7 +190,8 @@ public final class Revoker {
             .filter(each -> !shutOut.contains(each.getName()))
             .map(ProcessEntry::getAddress)
             .toList();
-    String putBack = " If its data folders are put back before that, run aloof revoke --list from this folder.";
+    String putBack =
+        " If its data folders are put back before that, run aloof revoke --list from this folder.";
     if (sound.isEmpty()) {
       throw new Unavailable(
           "The key is revoked at this bank, but no gateway is left through which the coordinators could confirm that, so a restore could bring it back. The bank tells them once a gateway has new files from aloof setup renew --name."

@@ -1,13 +1,10 @@
 package aloof.web.http;
 
-import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.SSLContext;
-import aloof.rpc.Trust;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.rpc.Trust;
 import aloof.web.state.Account;
 import aloof.web.state.Tokens;
-import io.helidon.common.tls.Tls;
 import io.helidon.http.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +24,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import tools.jackson.databind.JsonNode;
 
 /** Calls a bank's API at the first of its gateways that can answer. */
@@ -116,7 +115,8 @@ public final class ApiClient implements AutoCloseable {
                   + " needs its authority. ALOOF_JAVA_OPTS=-Djavax.net.ssl.trustStore=FILE names another.")
               .formatted(origin, e.getMessage()),
           e);
-    } catch (IOException e) { throw new Unavailable(origin + " did not answer: " + e.getMessage() + ".", e);
+    } catch (IOException e) {
+      throw new Unavailable(origin + " did not answer: " + e.getMessage() + ".", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("The request was interrupted.", e);

@@ -57,7 +57,9 @@ final class GatewayTrust extends PKIXCertPathChecker {
   public void check(Certificate presented, Collection<String> unresolved)
       throws CertPathValidatorException {
     var certificate = (X509Certificate) presented;
-    if (certificate.getBasicConstraints() < 0 && Subject.isOurs(certificate) && trust.revokes(bank, certificate)) {
+    if (certificate.getBasicConstraints() < 0
+        && Subject.isOurs(certificate)
+        && trust.revokes(bank, certificate)) {
       throw new CertPathValidatorException(
           "The certificate of " + Subject.of(certificate).name() + " is revoked");
     }

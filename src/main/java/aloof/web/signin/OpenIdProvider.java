@@ -1,8 +1,5 @@
 package aloof.web.signin;
 
-import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.BadJWTException;
-import com.nimbusds.jwt.JWTClaimsSet;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.OidcConfig;
@@ -21,6 +18,9 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.BadJWTException;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
@@ -171,7 +171,7 @@ public final class OpenIdProvider {
               new AuthorizationCodeGrant(new AuthorizationCode(code), redirect, verifier));
       IDTokenClaimsSet claims = provider.validator().validate(tokens.getIDToken(), nonce(verifier));
       checkPartyAndStart(claims);
- if (wanted.test(claims)) {
+      if (wanted.test(claims)) {
         // What the ID token says stands, since user info may be cut short.
         userInfo(provider, tokens)
             .filter(info -> claims.getSubject().getValue().equals(info.getClaim("sub")))
@@ -195,7 +195,8 @@ public final class OpenIdProvider {
     if ((party != null || claims.getAudience().size() > 1) && !client.getValue().equals(party)) {
       throw new BadJWTException("Its azp does not name this client");
     }
-    new DefaultJWTClaimsVerifier<SecurityContext>(null, Set.of()).verify(claims.toJWTClaimsSet(), null);
+    new DefaultJWTClaimsVerifier<SecurityContext>(null, Set.of())
+        .verify(claims.toJWTClaimsSet(), null);
   }
 
   private static void add(ClaimsSet claims, String name, Object value) {
@@ -279,7 +280,9 @@ public final class OpenIdProvider {
       // Core 5.3.2. A provider may sign for several issuers and clients with one key.
       signedInfo.setJWTClaimsSetVerifier(
           new DefaultJWTClaimsVerifier<>(
-              client.getValue(), new JWTClaimsSet.Builder().issuer(issuer.getValue()).build(), Set.of()));
+              client.getValue(),
+              new JWTClaimsSet.Builder().issuer(issuer.getValue()).build(),
+              Set.of()));
       return new Discovered(metadata, new IDTokenValidator(issuer, client, keys, null), signedInfo);
     } catch (IOException | GeneralException | Refusal e) {
       throw unreachable(e);

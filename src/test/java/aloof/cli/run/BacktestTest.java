@@ -14,7 +14,6 @@ import aloof.server.setup.ClusterFolder;
 import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
-import aloof.web.http.ApiClient;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
@@ -182,8 +181,7 @@ class BacktestTest {
             .ok()
             .out()
             .strip();
-    try (var api =
-        cluster.folder().api(BANK, token)) {
+    try (var api = cluster.folder().api(BANK, token)) {
       Map.of(listed.get(0), "fraud", listed.get(1), "benign", unlisted, "fraud")
           .forEach(
               (id, verdict) ->

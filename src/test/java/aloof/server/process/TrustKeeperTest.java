@@ -27,7 +27,12 @@ class TrustKeeperTest {
     var self = new Caller(Role.GATEWAY, "north", name);
     var port = network.attach(process, name + ":1", self);
     return new TrustKeeper(
-        authority.credentials(self), dir.resolve(name), () -> List.of("member:1"), port, port, process);
+        authority.credentials(self),
+        dir.resolve(name),
+        () -> List.of("member:1"),
+        port,
+        port,
+        process);
   }
 
   private boolean isComplete(TrustKeeper keeper) {

@@ -1,16 +1,5 @@
 package aloof.server.setup;
 
-import org.junit.jupiter.api.extension.RegisterExtension;
-import aloof.testing.TestKeys;
-import aloof.task.ThreadScheduler;
-import aloof.model.Unavailable;
-import aloof.proto.TrustReply;
-import aloof.proto.SignedNote;
-import aloof.rpc.Traffic;
-import aloof.rpc.CopyId;
-import aloof.rpc.GrpcEndpoint;
-import aloof.rpc.Opened;
-import aloof.rpc.Credentials;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -19,16 +8,26 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.Revocation;
+import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
+import aloof.proto.TrustReply;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
+import aloof.rpc.CopyId;
+import aloof.rpc.Credentials;
+import aloof.rpc.GrpcEndpoint;
 import aloof.rpc.KeyChain;
+import aloof.rpc.Opened;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
+import aloof.rpc.Traffic;
 import aloof.server.process.Configs;
 import aloof.server.process.TrustKeeper;
+import aloof.task.ThreadScheduler;
 import aloof.testing.Syncs;
+import aloof.testing.TestKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -42,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +52,7 @@ class KeyIssuerTest {
   private static final Caller ANN = new Caller(Role.AUDITOR, BANK, "ann");
 
   @TempDir Path temp;
- @RegisterExtension final Opened opened = new Opened();
+  @RegisterExtension final Opened opened = new Opened();
 
   private FolderPaths layout() {
     return new FolderPaths(temp.resolve("site"));
@@ -122,7 +122,10 @@ class KeyIssuerTest {
   void aKeysFolderCallsNoMemberThatWasRevokedBeforeOrAfterItsMaking(boolean before) {
     var all = Revocation.newBuilder().setName("stolen").setStartingBefore(Long.MAX_VALUE);
     var notes =
-        List.of(keys().authority(BANK).sign(TrustNote.newBuilder().setShared(true).addRevoked(all).build()));
+        List.of(
+            keys()
+                .authority(BANK)
+                .sign(TrustNote.newBuilder().setShared(true).addRevoked(all).build()));
     if (before) {
       TrustKeeper.store(layout().revocations(BANK), notes);
     }
@@ -132,10 +135,16 @@ class KeyIssuerTest {
     List<String> members = List.of(stolen, serve("sound", told));
     var folder = new FolderPaths(temp.resolve("ann"));
     var files = folder.keyOf(ANN);
-    var ann = Credentials.load(files.certificate(), files.key(), folder.authorities(), folder.notes(BANK));
+    var ann =
+        Credentials.load(
+            files.certificate(), files.key(), folder.authorities(), folder.notes(BANK));
     var scheduler = opened.keep(new ThreadScheduler());
-    var network = opened.keep(new FolderNetwork(TestKeys.network(ann), ann, folder, () -> members, scheduler));
-    var first = network.call(stolen, TrustKeeper.EXCHANGE, TrustKeeper.EXCHANGE.request(), Duration.ofMinutes(1));
+    var network =
+        opened.keep(
+            new FolderNetwork(TestKeys.network(ann), ann, folder, () -> members, scheduler));
+    var first =
+        network.call(
+            stolen, TrustKeeper.EXCHANGE, TrustKeeper.EXCHANGE.request(), Duration.ofMinutes(1));
     scheduler.await(first, Duration.ofMillis(500));
     told.complete(before ? List.of() : notes);
     assertThrows(Unavailable.class, () -> scheduler.join(first));
@@ -145,12 +154,14 @@ class KeyIssuerTest {
   private String serve(String name, CompletableFuture<List<SignedNote>> notes) {
     Credentials own = keys().authority(BANK).credentials(new Caller(Role.GATEWAY, BANK, name));
     var endpoint = opened.keep(new GrpcEndpoint(own, CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
-    endpoint.serve(TrustKeeper.EXCHANGE, (_, _) -> TrustReply.newBuilder().addAllNotes(notes.join()).build());
+    endpoint.serve(
+        TrustKeeper.EXCHANGE, (_, _) -> TrustReply.newBuilder().addAllNotes(notes.join()).build());
     endpoint.start();
     return "127.0.0.1:" + endpoint.port();
   }
 
-  @Test void aRevocationTakesInAllKeysSoFarThoughOneCameFromAFastClock() {
+  @Test
+  void aRevocationTakesInAllKeysSoFarThoughOneCameFromAFastClock() {
     X509Certificate fast = issueWithAClockAhead(Duration.ofHours(2));
     X509Certificate later = issue();
     revoke(later, Instant.now());

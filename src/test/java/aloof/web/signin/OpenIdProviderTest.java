@@ -135,7 +135,7 @@ class OpenIdProviderTest {
     all.putAll(Map.of("iss", config.getIssuer(), "aud", "aloof", "sub", "u1"));
     all.putAll(Map.of("iat", now, "exp", now + 3600, "nonce", Tokens.hash(VERIFIER)));
     all.putAll(claims);
- var token = new JWSObject(new JWSHeader(JWSAlgorithm.RS256), new Payload(all));
+    var token = new JWSObject(new JWSHeader(JWSAlgorithm.RS256), new Payload(all));
     token.sign(new RSASSASigner(with));
     return token.serialize();
   }
@@ -212,7 +212,8 @@ class OpenIdProviderTest {
     }
   }
 
-  @Test void nestedGroupsAreFoundAndMissingOnesAreToldFromWrongOnes() {
+  @Test
+  void nestedGroupsAreFoundAndMissingOnesAreToldFromWrongOnes() {
     Map<String, Object> nested = Map.of("realm_access", Map.of("roles", List.of("fraud")));
     assertTrue(refusal(nested).matches(".*no list of group names.*realm_access.*"));
     assertTrue(refusal(Map.of("_claim_names", Map.of("groups", "src1"))).contains("too many"));
