@@ -13,6 +13,7 @@ import aloof.server.process.TrustKeeper;
 import aloof.task.Scheduler;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.Message;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
