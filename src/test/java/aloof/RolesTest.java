@@ -88,7 +88,9 @@ class RolesTest {
             "BankCalls.method",
             "BackupService.method",
             "LoadConfirmer.relayed",
-            "MemberCalls.method"),
+            "MemberCalls.method",
+            "SeatTransfer.<init>",
+            "SeatTransfer.readiness"),
         factories);
   }
 
