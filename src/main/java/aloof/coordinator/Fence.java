@@ -13,7 +13,6 @@ import aloof.proto.PositionMarks;
 import aloof.proto.TakeOver;
 import aloof.proto.ToBank;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -127,11 +126,11 @@ final class Fence {
     return ask(session, ToBank.newBuilder().setConfirm(true), givenUp).getConfirmed();
   }
 
-  private List<PositionMark> held(Session session) {
+  private PositionMarks held(Session session) {
     var marks = PositionMarks.newBuilder().addAllMarks(Members.marks(progress()).toList());
     return marks.getMarksCount() == 0
-        ? List.of()
-        : ask(session, ToBank.newBuilder().setLookFor(marks), () -> false).getHeld().getMarksList();
+        ? PositionMarks.getDefaultInstance()
+        : ask(session, ToBank.newBuilder().setLookFor(marks), () -> false).getHeld();
   }
 
   /** The answer is empty if none comes. */
@@ -184,7 +183,7 @@ final class Fence {
         .setCopy(chosen.hello().getCopy())
         .setIncarnation(chosen.hello().getIncarnation())
         .clearHeld()
-        .addAllHeld(chosen.held())
+        .addAllHeld(chosen.held().getMarksList())
         .setGiveUp(inPlace ? progress().getHighest() : word.getGiveUp())
         .build();
   }

@@ -1,8 +1,9 @@
 package aloof.coordinator;
 
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.LinkHello;
-import aloof.proto.PositionMark;
+import aloof.proto.PositionMarks;
 import aloof.proto.TakeOver;
 import aloof.rpc.CopyId;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -18,12 +20,16 @@ import java.util.stream.Collectors;
 final class WaitingCopies {
   /**
    * @param held those of the ledger's marks that it has
+   * @param firstNanos when it was first heard
    */
-  record Waiting(LinkHello hello, List<PositionMark> held, long seenNanos) {}
+  record Waiting(LinkHello hello, PositionMarks held, long firstNanos, long seenNanos) {}
 
   // A copy that waits dials every three seconds.
   private static final Duration REDIAL_WAIT = Duration.ofSeconds(5);
   private static final Duration STILL_WAITING = Duration.ofSeconds(10);
+
+  /** For a copy's machines to report their pieces, after a start or a restore. */
+  private static final Duration REPORT_WAIT = Duration.ofSeconds(10);
 
   private final String bank;
   private final LeaderTerm lead;
@@ -46,7 +52,7 @@ final class WaitingCopies {
     expected.add(copy);
   }
 
-  void note(LinkHello hello, List<PositionMark> held) {
+  void note(LinkHello hello, PositionMarks held) {
     synchronized (this) {
       // Its hello from before a restore may be judged after a later one.
       forgottenAt.values().removeIf(this::isLongAgo);
@@ -54,15 +60,14 @@ final class WaitingCopies {
         return;
       }
       all.removeIf(this::isGone);
-      boolean known =
-          all.removeIf(
-              was ->
-                  was.hello().getIncarnation() == hello.getIncarnation()
-                      && was.hello().getCopy() == hello.getCopy());
-      if (!known) {
-        expected.remove(hello.getCopy());
-      }
-      all.add(new Waiting(hello, held, lead.scheduler.nanos()));
+      Optional<Waiting> known =
+          all.stream()
+              .filter(was -> was.hello().getIncarnation() == hello.getIncarnation())
+              .filter(was -> was.hello().getCopy() == hello.getCopy())
+              .findFirst();
+      known.ifPresentOrElse(all::remove, () -> expected.remove(hello.getCopy()));
+      long now = lead.scheduler.nanos();
+      all.add(new Waiting(hello, held, known.map(Waiting::firstNanos).orElse(now), now));
     }
     lead.changed.fire();
   }
@@ -92,7 +97,20 @@ final class WaitingCopies {
                       .sorted()
                       .collect(Collectors.joining(", "))));
     }
+    requirePieces(meant.getFirst());
     return meant.getFirst();
+  }
+
+  /** Its catalog may list loads whose records have stayed on other machines. */
+  private void requirePieces(Waiting copy) {
+    if (copy.held().getLacksPieces()) {
+      String why =
+          "Some records of %s are on no running machine of the copy '%s'. Start all its machines. If the move left some out, relocate again with their name= lines and data folders, or restore a backup."
+              .formatted(bank, new CopyId(copy.hello().getCopy()));
+      throw copy.seenNanos() - copy.firstNanos() < REPORT_WAIT.toNanos()
+          ? new Unavailable(why)
+          : new Refusal(why);
+    }
   }
 
   /** Until then, a drill could pass for the only copy that waits. */

@@ -11,7 +11,6 @@ import aloof.proto.Invariant;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.Points;
-import aloof.proto.PositionMark;
 import aloof.proto.PositionMarks;
 import aloof.proto.RunAccount;
 import aloof.proto.SignedNotes;
@@ -81,9 +80,8 @@ final class Egress {
   }
 
   /** Those of the ledger's marks that this copy has. */
-  void held(long call, List<PositionMark> marks) {
-    send(
-        FromBank.newBuilder().setCall(call).setHeld(PositionMarks.newBuilder().addAllMarks(marks)));
+  void held(long call, PositionMarks held) {
+    send(FromBank.newBuilder().setCall(call).setHeld(held));
   }
 
   /** What coordinators have sent this bank, for those that have lost it. */

@@ -11,6 +11,7 @@ import aloof.proto.ConfirmLoad;
 import aloof.proto.IncarnationState;
 import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
+import aloof.proto.PositionMarks;
 import aloof.proto.SchemaChange;
 import aloof.raft.ReplicatedLog;
 import aloof.storage.catalog.Bank;
@@ -104,9 +105,12 @@ final class Reporter {
     return revoked.ids();
   }
 
-  List<PositionMark> held(List<PositionMark> marks) {
+  PositionMarks held(List<PositionMark> marks) {
     log.catchUp(TIMEOUT);
-    return marks.stream().filter(bank::has).toList();
+    return PositionMarks.newBuilder()
+        .addAllMarks(marks.stream().filter(bank::has).toList())
+        .setLacksPieces(bank.lacksPieces())
+        .build();
   }
 
   /** By the end of a {@link #check}, its history has changed if the folders may have gone back. */

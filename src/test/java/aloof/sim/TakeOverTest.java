@@ -8,8 +8,11 @@ import aloof.model.Refusal;
 import aloof.proto.Question;
 import aloof.proto.TakeOver;
 import aloof.sim.World.Site;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TakeOverTest {
@@ -65,6 +68,30 @@ class TakeOverTest {
 
     drill.mayLink = true;
     line.trial.analyst.client().takeOver(TakeOver.newBuilder().setBank(drill.name).build());
+    disasters.awaitTurnedAway(line.bank());
+  }
+
+  @Test
+  void aCopyWhoseRecordsStayedOnOtherMachinesDoesNotTakeOver() {
+    Site moved =
+        new CopyKeeper(line.trial, line.bank(), disasters).newCopy(disasters.takeImage(), "drill");
+    Map<Host, Map<String, ByteString>> pieces = Maps.toMap(moved.hosts, host -> host.disk.image());
+    moved.hosts.forEach(host -> host.disk.restore(Map.of()));
+    disasters.awaitTurnedAway(Disasters.started(moved));
+
+    TakeOver word = TakeOver.newBuilder().setBank(moved.name).build();
+    String said =
+        assertThrows(Refusal.class, () -> line.trial.analyst.client().takeOver(word)).getMessage();
+    assertTrue(said.contains("on no running machine"), said);
+    assertEquals(Line.LEADERS, line.list());
+
+    Host late = moved.hosts.getLast();
+    late.kill();
+    late.disk.restore(pieces.get(late));
+    late.start();
+    line.sim.runFor(Duration.ofSeconds(20));
+    moved.mayLink = true;
+    line.trial.analyst.client().takeOver(word);
     disasters.awaitTurnedAway(line.bank());
   }
 

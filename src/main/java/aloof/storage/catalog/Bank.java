@@ -156,6 +156,13 @@ public final class Bank implements Machines {
             piece -> piece.getPosition() <= position && !piece.getHistory() && !piece.getStamps());
   }
 
+  /** Whether some listed piece is on no machine that is up and has reported. */
+  public boolean lacksPieces() {
+    var count = new CopyCount(placement(), health().getMachinesList(), MachineHealth::getUp);
+    return catalog.partitions().stream()
+        .anyMatch(list -> list.getPiecesCount() > 0 && count.of(list).running() == 0);
+  }
+
   /** The part of the health that is quick to tell. */
   public List<MachineHealth> machines() {
     return roster.machines(placement(), config.members());
