@@ -49,7 +49,11 @@ final class PortChange {
                 processes.stream(),
                 (free, entry) ->
                     new Machine(
-                        free.bank(), free.host(), free.port(), entry.getName(), entry.getRack()))
+                        free.bank(),
+                        free.host(),
+                        free.port(),
+                        entry.getName(),
+                        Relocation.rackOf(layout, entry.getName())))
             .toList();
     for (String site : sites.stream().distinct().toList()) {
       if (!site.isEmpty()) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,7 @@ public final class Relocation {
     ClusterConfig before = ClusterFolder.readConfig(layout);
     ClusterConfig planned = plan(before, ProcessList.linesOf(hosts, site));
     List<ProcessEntry> own = ProcessList.entries(planned, site);
+    requireRacks(before, own);
     // First, so that no config names a new host under the old copy.
     var _ = new Copies(layout).relocate(site);
     for (ProcessEntry entry : own) {
@@ -83,6 +85,26 @@ public final class Relocation {
         .filter(name -> !ProcessList.names(planned, site).contains(name))
         .forEach(layout::forgetConfig);
     return own;
+  }
+
+  /** As the machine's config has it, which may have been edited. */
+  public static String rackOf(FolderPaths layout, String name) {
+    return Configs.read(layout.config(name), ProcessConfig.getDefaultInstance()).getRack();
+  }
+
+  /** No hosts file has known of a rack that was set in a config, so its absence means nothing. */
+  private void requireRacks(ClusterConfig before, List<ProcessEntry> planned) {
+    for (ProcessEntry was : ProcessList.entries(before, site)) {
+      if (planned.stream()
+          .anyMatch(e -> e.getName().equals(was.getName()) && e.getRack().isEmpty())) {
+        String rack = rackOf(layout, was.getName());
+        if (!rack.isEmpty() && !rack.equals(was.getRack())) {
+          throw new Refusal(
+              "The config of %1$s has the rack '%2$s', and its line has none. Give each line its rack, as in rack=%2$s, or delete the configs' racks."
+                  .formatted(was.getName(), rack));
+        }
+      }
+    }
   }
 
   /** Any machine may hold a seat in the data folders, so each config names all. */
@@ -169,7 +191,22 @@ public final class Relocation {
           "The hosts file has too few new hosts for %s. End each of those lines with its machine, as in name=%s."
               .formatted(String.join(", ", open), open.getFirst()));
     }
+    if (!lines.isEmpty() && open.size() > 1 && mayBeReordered(known)) {
+      throw new Refusal(
+          "Setup may have reordered this bank's lines by their racks, so end each line with its machine: %s."
+              .formatted(
+                  known.stream()
+                      .filter(peer -> open.contains(peer.getName()))
+                      .map(peer -> "name=%s for %s".formatted(peer.getName(), peer.getAddress()))
+                      .collect(Collectors.joining(", "))));
+    }
     open.stream().limit(lines.size()).forEach(name -> kept.put(name, lines.removeFirst()));
     return kept;
+  }
+
+  /** {@link ProcessList#gatewaysFirst} swaps no lines if all racks are the same, or all differ. */
+  private static boolean mayBeReordered(List<PeerAddress> known) {
+    long racks = known.stream().map(PeerAddress::getRack).distinct().count();
+    return racks > 1 && racks < known.size();
   }
 }

@@ -180,6 +180,28 @@ class RelocationTest {
   }
 
   @Test
+  void linesThatSetupMayHaveReorderedMustSayWhichMachinesTheyAre() throws IOException {
+    String racked = "n1 north rack=a\nn2 north rack=a\nn3 north rack=b\nn4 north rack=c\n";
+    layout = new FolderPaths(temp.resolve("racked"));
+    new Setup(layout.dir()).writeAllSites(plan(HUB + racked));
+    String moved = racked.replaceAll("n(\\d) ", "m$1 ");
+    refused("name=north-node-04 for n2:7400", () -> relocate("north", moved));
+    relocate("north", racked.replace("n2 ", "m2 "));
+    assertEquals("m2:7400", config("north-node-04").getAddress());
+  }
+
+  @Test
+  void aRackThatOnlyAConfigHasIsNotDropped() throws IOException {
+    String name = "north-node-02";
+    Configs.write(layout.config(name), config(name).toBuilder().setRack("b").build());
+    refused("rack=b", () -> relocate("north", HOSTS));
+    relocate("north", HOSTS.replace("n2 north", "n2 north rack=b"));
+    assertEquals("b", config(name).getRack());
+    relocate("north", HOSTS);
+    assertEquals("", config(name).getRack());
+  }
+
+  @Test
   void aForgottenNameComesBackOnlyIfALineNamesIt() throws IOException {
     String three = HOSTS.replace("n4 north\n", "");
     relocate("north", three);
