@@ -157,7 +157,14 @@ public final class Loader {
         };
     return load(
         fingerprint + options,
-        new Job(source, options, 0, options.versioning().rules(), List.of(), folder, false));
+        new Job(
+            source,
+            options,
+            0,
+            options.versioning().rules(options.read().idColumn()),
+            List.of(),
+            folder,
+            false));
   }
 
   /**
@@ -170,7 +177,7 @@ public final class Loader {
     String column = options.versioning().versionColumn();
     long query = source.identity(column, options.delete()).asLong();
     String fingerprint = UUID.randomUUID().toString();
-    if (options.versioning().rules() != null) {
+    if (options.versioning().rules(options.read().idColumn()) != null) {
       var feed = new SqlFeed(bank, source, options, folder, listener);
       return load(
           fingerprint,

@@ -66,7 +66,8 @@ final class SqlFeed implements Loader.Source {
     HashCode query = source.identity(column, options.delete());
     HashCode self =
         Hashing.sha256().hashString(query + " " + ColumnMap.key(options.read().idColumn()), UTF_8);
-    var made = Objects.requireNonNull(options.versioning().rules()).toBuilder();
+    var made =
+        Objects.requireNonNull(options.versioning().rules(options.read().idColumn())).toBuilder();
     if (feed.watermark() != null) {
       made.setFeed(self.asInt() | 1).setTakeAll(feed.fromStart());
       if (options.delete()) {

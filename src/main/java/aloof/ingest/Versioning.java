@@ -42,7 +42,7 @@ public record Versioning(
   }
 
   /** Null without versions. */
-  @Nullable VersionRules rules() {
+  @Nullable VersionRules rules(String idColumn) {
     if (versionColumn == null && operations() != null) {
       throw new Refusal("--op-column needs --version-column, which orders each id's changes.");
     }
@@ -52,6 +52,9 @@ public record Versioning(
     }
     return versionColumn == null
         ? null
-        : VersionRules.newBuilder().setScope(scope == null ? "" : scope).build();
+        : VersionRules.newBuilder()
+            .setScope(scope == null ? "" : scope)
+            .setIdsAreVersions(ColumnMap.key(versionColumn).equals(ColumnMap.key(idColumn)))
+            .build();
   }
 }

@@ -7,9 +7,15 @@ import java.util.Map;
 
 /**
  * Each feature's largest magnitude among some rows. The catalog judges them at the commit, since
- * the schema may change until then.
+ * the schema may change until then. Its log outlasts the rows, so it gets only rough bounds.
  */
 public final class Magnitudes {
+  /** In scales. A new scale must be 1e20 times smaller to put this past the limit of 1e30. */
+  private static final double LEAST_BOUND = 0x1p32;
+
+  /** All but two bits of a mantissa, so that a bound is at most a quarter too large. */
+  private static final long DROPPED_BITS = (1L << 50) - 1;
+
   private final Schema columns;
   private final double[] largest;
 
@@ -46,11 +52,18 @@ public final class Magnitudes {
     }
   }
 
+  /** No magnitude is above its feature's bound. */
   public Map<String, Double> byName() {
     Map<String, Double> named = new LinkedHashMap<>();
     for (int feature = 0; feature < largest.length; feature++) {
-      named.put(columns.features().get(feature).name(), largest[feature]);
+      Schema.Feature column = columns.features().get(feature);
+      named.put(column.name(), roundUp(Math.max(largest[feature], LEAST_BOUND * column.scale())));
     }
     return named;
+  }
+
+  private static double roundUp(double size) {
+    long bits = Double.doubleToLongBits(Math.min(size, Double.MAX_VALUE));
+    return Math.min(Double.MAX_VALUE, Double.longBitsToDouble((bits | DROPPED_BITS) + 1));
   }
 }

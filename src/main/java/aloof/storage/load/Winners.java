@@ -18,6 +18,7 @@ final class Winners implements VersionedLoad.Hearer {
   private final Load load;
   private final Schema schema;
   private final int feed;
+  private final boolean idsAreVersions;
   private final int partitions;
   private final IdDigest.Maker digests;
   private final List<Offer> rows = new ArrayList<>();
@@ -31,6 +32,7 @@ final class Winners implements VersionedLoad.Hearer {
     this.load = load;
     schema = load.schema();
     feed = rules.getFeed();
+    idsAreVersions = rules.getIdsAreVersions();
     partitions = head.getLayout().getPartitions();
     digests = new IdDigest.Maker(head.getIdSalt(), rules.getScope());
     values = new double[BATCH_ROWS * schema.size()];
@@ -49,7 +51,8 @@ final class Winners implements VersionedLoad.Hearer {
       partition = home;
     }
     IdDigest id = digests.of(offer.key(), offer.text());
-    stamps.addStamp(new Stamp(id, offer.version(), offer.content(), feed), false);
+    var stamp = new Stamp(id, offer.version(), offer.content(), feed);
+    stamps.addStamp(idsAreVersions ? stamp.withoutVersion() : stamp, false);
     if (ruling == Ruling.TAKE) {
       take(offer);
     }

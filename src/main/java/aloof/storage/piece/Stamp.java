@@ -31,8 +31,23 @@ public record Stamp(IdDigest id, Version version, long content, int feed) {
   /** The deletion that an {@link Operation#BEFORE image from before an update} is. */
   public static final long BEFORE = Long.MIN_VALUE;
 
+  /** Stands for a version that is the id itself. It is past {@link Version#LIMIT}. */
+  private static final long OWN_ID = Long.MAX_VALUE;
+
   static final int BYTES = 36;
   private static final int CHECKED_BYTES = 32;
+
+  /** For a row whose version is its id. All rows of that id have it, so it need not be kept. */
+  public Stamp withoutVersion() {
+    return new Stamp(id, new Version(OWN_ID, version.isTime() ? 1 : 0), content, feed);
+  }
+
+  /** As it stands against a row of its id with this version. */
+  public Stamp against(Version offered) {
+    return version.high() == OWN_ID && version.isTime() == offered.isTime()
+        ? new Stamp(id, offered, content, feed)
+        : this;
+  }
 
   /** Of the features' names, since the same values under other names are another row. */
   public static long columns(Schema schema) {

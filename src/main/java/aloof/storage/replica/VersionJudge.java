@@ -72,7 +72,9 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       rulings = new byte[request.getKeysCount()];
     }
 
-    void hear(int row, @Nullable Stamp stamp) {
+    void hear(int row, @Nullable Stamp stored) {
+      var version = new Version(request.getVersions(2 * row), request.getVersions(2 * row + 1));
+      Stamp stamp = stored == null ? null : stored.against(version);
       if (stamp != null) {
         met.add(stamp.feed());
         if (skipped.getSkippedCount() > 0 && skipped.getSkipped(stamp.version().rangeIn(ends))) {
@@ -80,7 +82,6 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
           return;
         }
       }
-      var version = new Version(request.getVersions(2 * row), request.getVersions(2 * row + 1));
       boolean superseded = Collections.binarySearch(request.getSupersededList(), row) >= 0;
       var contest =
           new Contest(request.getRules(), version, request.getContents(row), superseded, stamp);

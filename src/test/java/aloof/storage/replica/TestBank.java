@@ -14,6 +14,7 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.load.BankClient;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceName;
+import com.google.common.primitives.Bytes;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,6 +65,11 @@ public final class TestBank {
 
   public void endUndoAndCompact() {
     bank.endUndoAndCompact();
+  }
+
+  public boolean hasOnDisk(byte[] bytes) {
+    return bank.disks.get(node).image().values().stream()
+        .anyMatch(file -> Bytes.indexOf(file.toByteArray(), bytes) >= 0);
   }
 
   public Map<Integer, List<Double>> records() {
