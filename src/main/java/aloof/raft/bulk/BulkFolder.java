@@ -1,5 +1,6 @@
 package aloof.raft.bulk;
 
+import aloof.raft.DeviceCheck;
 import aloof.raft.FileSync;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -73,6 +74,15 @@ public final class BulkFolder {
           .filter(bytes -> digest(bytes).equals(digest));
     } catch (IOException _) {
       return Optional.empty();
+    }
+  }
+
+  /** Writes a file again if it is sound only in the page cache. */
+  synchronized void mend(HashCode digest) {
+    try {
+      DeviceCheck.REAL.mend(file(digest), folder.resolve("partial"));
+    } catch (IOException e) {
+      LOG.log(System.Logger.Level.WARNING, file(digest) + " can't be written again: " + e);
     }
   }
 

@@ -149,6 +149,7 @@ public final class BulkStore {
       }
       try {
         bytes += read(next).orElse(ByteString.EMPTY).size();
+        Optional.ofNullable(digest(next)).ifPresent(folder::mend);
       } catch (Unavailable e) {
         LOG.log(System.Logger.Level.ERROR, e.getMessage());
         return;

@@ -1,6 +1,7 @@
 package aloof.raft.ratis;
 
 import aloof.model.Refusal;
+import aloof.raft.DeviceCheck;
 import aloof.raft.FileSync;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -39,6 +40,13 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
  * </pre>
  */
 final class LogFolder implements AutoCloseable {
+  enum Verdict {
+    SOUND,
+    DAMAGED,
+    /** Files were rolled, purged or replaced during the look. */
+    UNKNOWN
+  }
+
   private static final System.Logger LOG = System.getLogger("aloof.raft");
   private static final int VERSION = 1;
   private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_[0-9]+-([0-9]+)");
@@ -50,8 +58,10 @@ final class LogFolder implements AutoCloseable {
   private final FileChannel lock;
   private final CommitMark mark;
   private final SnapshotFiles snapshots;
+  private final DeviceCheck device;
 
-  LogFolder(Path root, int members) throws IOException {
+  LogFolder(Path root, int members, DeviceCheck device) throws IOException {
+    this.device = device;
     this.root = Files.createDirectories(root);
     this.members = members;
     String format = format(members);
@@ -104,6 +114,9 @@ final class LogFolder implements AutoCloseable {
   /** Leaves only what Ratis can open. Call it while no server runs. */
   void mend() throws IOException {
     setDamageAside();
+    for (Path file : files()) {
+      device.mend(file, root.resolve("mending"));
+    }
     for (Path outgrown : smallerFormats) {
       if (Files.exists(outgrown)) {
         for (Path segment : Files.exists(current) ? segments() : List.<Path>of()) {
@@ -150,12 +163,28 @@ final class LogFolder implements AutoCloseable {
     }
   }
 
-  /** Whether the files still hold all that is known committed. A busy log may cause a false no. */
-  boolean isSound() throws IOException {
+  /** Whether the files on the device still hold all that is known committed. */
+  Verdict check() throws IOException {
     long committed = mark.place().index();
-    List<Path> segments = segments();
-    return snapshots.isSound()
-        && (segments.isEmpty() ? snapshots.place().index() : readableEnd(segments)) >= committed;
+    List<Path> files = files();
+    List<Path> segments = files.stream().filter(file -> file.startsWith(current)).toList();
+    boolean sound =
+        files.stream().noneMatch(device::isOnlyCached)
+            && snapshots.isSound()
+            && (segments.isEmpty() ? snapshots.place().index() : readableEnd(segments))
+                >= committed;
+    if (sound) {
+      return Verdict.SOUND;
+    }
+    return files.equals(files()) ? Verdict.DAMAGED : Verdict.UNKNOWN;
+  }
+
+  /** The segments and the snapshot. */
+  private List<Path> files() throws IOException {
+    return Stream.concat(
+            Files.exists(current) ? segments().stream() : Stream.empty(),
+            snapshots.latestFile().stream())
+        .toList();
   }
 
   private List<Path> segments() throws IOException {

@@ -7,8 +7,10 @@ import static java.lang.System.Logger.Level.WARNING;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.RaftStanding;
+import aloof.raft.DeviceCheck;
 import aloof.raft.membership.MemberCalls;
 import aloof.raft.membership.RaftConfig;
+import aloof.raft.ratis.LogFolder.Verdict;
 import aloof.task.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,7 +87,7 @@ final class MemberSupervisor implements AutoCloseable {
   private synchronized LogFolder folder() throws IOException {
     if (folder == null) {
       FolderCopy.dropUnfinished(config.folder());
-      folder = new LogFolder(config.folder(), config.size());
+      folder = new LogFolder(config.folder(), config.size(), DeviceCheck.REAL);
     }
     return folder;
   }
@@ -210,9 +212,10 @@ final class MemberSupervisor implements AutoCloseable {
       if (scheduler.nanos() > scrubAt) {
         scrubAt = scheduler.nanos() + scrubPause.toNanos();
         machines.files().scrub();
-        if (looksSound()) {
+        Verdict verdict = checkFolder();
+        if (verdict == Verdict.SOUND) {
           folder().dropDamaged();
-        } else if (everyoneVotes(open)) {
+        } else if (verdict == Verdict.DAMAGED && everyoneVotes(open)) {
           // Memory is intact, so nothing applied is lost when the damaged files are set aside.
           LOG.log(WARNING, config.folder() + " is damaged and will be written again.");
           folder().snapshots().write(machines);
@@ -223,13 +226,14 @@ final class MemberSupervisor implements AutoCloseable {
     throw new IOException("its server has stopped");
   }
 
-  /** Looks twice, because a segment may be rolled or purged during one look. */
-  private boolean looksSound() throws IOException {
-    if (folder().isSound()) {
-      return true;
+  /** Looks twice, because a roll or a snapshot from the leader takes several steps. */
+  private Verdict checkFolder() throws IOException {
+    Verdict first = folder().check();
+    if (first != Verdict.DAMAGED) {
+      return first;
     }
     pause(WATCH_PAUSE);
-    return folder().isSound();
+    return folder().check();
   }
 
   private boolean everyoneVotes(Replica open) {

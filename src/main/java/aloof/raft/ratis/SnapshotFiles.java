@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -44,6 +45,10 @@ final class SnapshotFiles implements StateMachineStorage {
         ? null
         : RaftSnapshot.parseFrom(
             Checksummed.open(Files.readAllBytes(snapshot.getFile().getPath())));
+  }
+
+  synchronized Optional<Path> latestFile() throws IOException {
+    return Optional.ofNullable(findLatest()).map(snapshot -> snapshot.getFile().getPath());
   }
 
   boolean isSound() {
