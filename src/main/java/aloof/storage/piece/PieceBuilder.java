@@ -409,7 +409,7 @@ public final class PieceBuilder {
     return ByteString.copyFrom(hash, 0, PieceShape.DIGEST_BYTES);
   }
 
-  private static void writeChecksums(PieceShape shape, byte[] bytes) {
+  static void writeChecksums(PieceShape shape, byte[] bytes) {
     MemorySegment file = MemorySegment.ofArray(bytes);
     for (int chunk = 0; chunk < shape.chunks(); chunk++) {
       int at = shape.values() + chunk * Rows.CHUNK * shape.stride();

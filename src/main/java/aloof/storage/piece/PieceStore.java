@@ -202,17 +202,19 @@ public final class PieceStore {
   private void put(List<PieceFile> pieces, List<PieceName> names) throws IOException {
     long bytes = pieces.stream().mapToLong(piece -> piece.getBytes().size()).sum();
     List<String> drafts = names.stream().map(_ -> writes.incrementAndGet() + UNFINISHED).toList();
+    int renames = 0;
     try {
       writeDrafts(pieces, drafts, bytes);
       // Syncing after all the writes lets the file system cover them with one journal commit.
       for (String draft : drafts) {
         disk.sync(draft);
       }
-      for (int i = 0; i < pieces.size(); i++) {
-        disk.rename(drafts.get(i), names.get(i).file());
+      for (; renames < pieces.size(); renames++) {
+        disk.rename(drafts.get(renames), names.get(renames).file());
       }
       disk.syncFolder();
     } catch (IOException | Damage e) {
+      addAsDamaged(names.subList(0, renames));
       for (String draft : drafts) {
         disk.delete(draft);
       }
@@ -226,6 +228,13 @@ public final class PieceStore {
     for (PieceName name : names) {
       remap(name);
     }
+  }
+
+  /** For files that may not be durable. They don't count as held, and are swept like any. */
+  private synchronized void addAsDamaged(List<PieceName> names) {
+    files.addAll(names);
+    damaged.addAll(names);
+    changes++;
   }
 
   private void writeDrafts(List<PieceFile> pieces, List<String> drafts, long bytes)
@@ -411,12 +420,14 @@ public final class PieceStore {
         }
         wipe(batch);
       } finally {
-        synchronized (this) {
-          wiping.clear();
-          wipes++;
-        }
+        endWipes();
       }
     }
+  }
+
+  private synchronized void endWipes() {
+    wiping.clear();
+    wipes++;
   }
 
   private void wipe(Map<PieceName, Wipe> batch) throws IOException {
@@ -452,12 +463,42 @@ public final class PieceStore {
   /** Completes what a crash or a failing disk has cut short. */
   public void finishWipes() throws IOException {
     if (journaled) {
-      Map<String, List<Disk.Patch>> pages = journal.read();
-      finish(pages);
+      Map<String, List<Disk.Patch>> pages = new TreeMap<>();
+      try {
+        for (var file : journal.read().entrySet()) {
+          PieceName name = PieceName.ofFile(file.getKey()).orElseThrow();
+          if (!beginWipe(name)) {
+            throw new IOException(name.file() + " is being replaced.");
+          }
+          if (!isPast(name, file.getValue())) {
+            pages.put(file.getKey(), file.getValue());
+          }
+        }
+        finish(pages);
+      } finally {
+        endWipes();
+      }
       // They may have been read while they were half wiped.
       damagedNames().stream()
           .filter(name -> pages.containsKey(name.file()))
           .forEach(this::readVerified);
+    }
+  }
+
+  /** Whether a sound copy has replaced the file, which these pages would spoil or take back. */
+  private boolean isPast(PieceName name, List<Disk.Patch> pages) {
+    ByteString bytes;
+    ErasedRows erased;
+    try {
+      bytes = disk.readFromDevice(name.file());
+      erased = verify(name, bytes);
+    } catch (IOException | Damage _) {
+      return false;
+    }
+    try {
+      return !erased.within(verify(name, Wipe.patch(bytes, pages)));
+    } catch (Damage _) {
+      return true;
     }
   }
 
@@ -582,11 +623,10 @@ public final class PieceStore {
   }
 
   private synchronized boolean addUnverified(PieceName name) {
-    if (arriving.contains(name) || !files.add(name)) {
+    if (arriving.contains(name) || files.contains(name)) {
       return false;
     }
-    damaged.add(name);
-    changes++;
+    addAsDamaged(List.of(name));
     return true;
   }
 

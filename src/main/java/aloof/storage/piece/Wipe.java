@@ -54,9 +54,13 @@ final class Wipe {
     if (stored.erasedRows().areThoseOf(file.getRef())) {
       return file.getBytes();
     }
-    byte[] bytes = file.getBytes().toByteArray();
     Piece wanted = stored.without(ErasedRows.of(file.getRef()), _ -> {});
-    for (Disk.Patch page : new Wipe(stored, wanted).pages()) {
+    return patch(file.getBytes(), new Wipe(stored, wanted).pages());
+  }
+
+  static ByteString patch(ByteString file, List<Disk.Patch> pages) {
+    byte[] bytes = file.toByteArray();
+    for (Disk.Patch page : pages) {
       page.bytes().copyTo(bytes, (int) page.at());
     }
     return UnsafeByteOperations.unsafeWrap(bytes);

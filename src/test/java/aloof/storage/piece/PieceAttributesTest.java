@@ -61,18 +61,9 @@ class PieceAttributesTest {
   void aWipedBodyIsTheSameWhateverTheErasedAttributesWere() {
     BitSet erased = new BitSet();
     IntStream.of(0, 1, 511, 512, 1499).forEach(erased::set);
-    List<PieceFile> both =
-        TestPieces.sealedAlike(
-            () -> builder(1500, _ -> "card "),
-            () -> builder(1500, row -> erased.get(row) ? "4111 " : "card "));
-    PieceFile one = wiped(both.getFirst(), erased);
-    PieceFile other = wiped(both.getLast(), erased);
-    assertEquals(
-        one.getBytes().substring(0, PieceShape.DIGEST),
-        other.getBytes().substring(0, PieceShape.DIGEST));
+    PieceFile other = wiped(encode(1500, row -> erased.get(row) ? "4111 " : "card "), erased);
+    assertEquals(wiped(TestPieces.renamed(encode(1500, _ -> "card "), other), erased), other);
     Piece piece = Piece.of(other);
-    int body = piece.shape().erasedMap();
-    assertEquals(one.getBytes().substring(body), other.getBytes().substring(body));
     piece.present().stream()
         .forEach(row -> assertArrayEquals(attributes(row, "card "), piece.attributes(row)));
     erased.stream().forEach(row -> assertThrows(Damage.class, () -> piece.attributes(row)));

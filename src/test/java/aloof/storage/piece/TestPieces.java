@@ -5,10 +5,9 @@ import aloof.model.Schema;
 import aloof.proto.PieceFile;
 import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Small pieces for tests. */
 final class TestPieces {
@@ -26,23 +25,15 @@ final class TestPieces {
     return builder.encode(3, 7, 0);
   }
 
-  /** Two pieces under salts that give them the same {@link Seal}, so that their bodies compare. */
-  static List<PieceFile> sealedAlike(Supplier<PieceBuilder> one, Supplier<PieceBuilder> other) {
-    ByteString content = contentDigest(one.get());
-    ByteString otherContent = contentDigest(other.get());
-    Map<ByteString, Long> salts = new HashMap<>();
-    for (long salt = 0; ; salt++) {
-      salts.put(PieceBuilder.digest(salt, content).substring(0, Integer.BYTES), salt);
-      Long match = salts.get(PieceBuilder.digest(salt, otherContent).substring(0, Integer.BYTES));
-      if (match != null) {
-        return List.of(one.get().encode(0, 1, match), other.get().encode(0, 1, salt));
-      }
-    }
-  }
-
-  private static ByteString contentDigest(PieceBuilder builder) {
-    var _ = builder.encode(0, 1, 0);
-    return builder.contentDigest();
+  /** The piece as it would be under another's name, and so with that one's {@link Seal}. */
+  static PieceFile renamed(PieceFile piece, PieceFile namesake) {
+    byte[] file = piece.getBytes().toByteArray();
+    Seal.toggle(open(piece).shape(), file);
+    namesake.getRef().getDigest().copyTo(file, PieceShape.DIGEST);
+    PieceShape shape = PieceShape.unchecked(ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN));
+    Seal.toggle(shape, file);
+    PieceBuilder.writeChecksums(shape, file);
+    return namesake.toBuilder().setBytes(ByteString.copyFrom(file)).build();
   }
 
   static Piece open(PieceFile file) {

@@ -14,10 +14,9 @@ import aloof.model.Schema;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import com.google.common.primitives.Longs;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,11 +24,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasure in place on the real disk. */
 class WipeTest {
@@ -116,15 +118,12 @@ class WipeTest {
   void exceptForItsNameAWipedFileIsTheSameWhateverTheRowsWere(boolean text, long secret)
       throws IOException {
     BitSet erased = rows(0, 511, 512, 2999);
-    List<PieceFile> both =
-        TestPieces.sealedAlike(
-            () -> builder(3000, text, erased, 0), () -> builder(3000, text, erased, secret));
-    put(both.getFirst());
+    put(builder(3000, text, erased, secret).encode(0, 1, 0));
     store.wipe(List.of(erasing(file, erased)));
     byte[] wiped = Files.readAllBytes(folder.resolve(PieceName.of(file.getRef()).file()));
-    PieceFile other = both.getLast();
+    PieceFile other = TestPieces.renamed(builder(3000, text, erased, 0).encode(0, 1, 0), file);
     ByteString otherWiped = Wipe.apply(other.toBuilder().setRef(erasing(other, erased)).build());
-    assertArrayEquals(nameless(otherWiped.toByteArray()), nameless(wiped));
+    assertArrayEquals(otherWiped.toByteArray(), wiped);
 
     String left = new String(wiped, StandardCharsets.ISO_8859_1);
     Piece original = Piece.of(file);
@@ -136,11 +135,50 @@ class WipeTest {
     assertEquals(1, new FileDisk(folder).list().size());
   }
 
-  private static byte[] nameless(byte[] file) {
-    PieceShape shape = PieceShape.unchecked(ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN));
-    Arrays.fill(file, PieceShape.DIGEST, PieceShape.TABLE, (byte) 0);
-    Arrays.fill(file, shape.headerChecksum(), shape.erasedMap(), (byte) 0);
-    return file;
+  /** The first call of this method fails. */
+  private void failOnce(String failing) {
+    Disk disk = new FileDisk(folder);
+    var armed = new AtomicBoolean();
+    store =
+        new PieceStore(
+            Reflection.newProxy(
+                Disk.class,
+                (_, method, arguments) -> {
+                  if (method.getName().equals(failing) && armed.getAndSet(false)) {
+                    throw new IOException("Input/output error");
+                  }
+                  return method.invoke(disk, arguments);
+                }));
+    armed.set(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedWipesPagesDoNotGoOverACopyThatLacksMoreRows(boolean restart) throws IOException {
+    put(3000, false);
+    failOnce("overwrite");
+    assertThrows(IOException.class, () -> store.wipe(List.of(erasing(file, rows(5)))));
+    PieceRef later = erasing(file, rows(5, 6, 2000));
+    store.put(List.of(file.toBuilder().setRef(later).build()));
+    ByteString replaced = store.readVerified(later).orElseThrow();
+    if (restart) {
+      store = new PieceStore(new FileDisk(folder));
+    }
+    store.finishWipes();
+    assertEquals(Optional.of(replaced), store.readVerified(later));
+    assertEquals(1, new FileDisk(folder).list().size());
+  }
+
+  @Test
+  void aFileWhoseFolderWasNotSyncedIsNotHeldButCanBeDeleted() throws IOException {
+    failOnce("syncFolder");
+    file = builder(20, false, new BitSet(), 0).encode(0, 1, 0);
+    assertThrows(IOException.class, () -> store.put(List.of(file)));
+    assertFalse(store.holds(file.getRef()));
+    for (PieceName name : store.names()) {
+      store.deleteIf(name, () -> true);
+    }
+    assertEquals(List.of(), new FileDisk(folder).list());
   }
 
   @Test
