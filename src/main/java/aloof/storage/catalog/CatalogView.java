@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import aloof.model.Unavailable;
 import aloof.proto.BankLayout;
 import aloof.proto.CatalogHead;
 import aloof.proto.PartitionPieces;
@@ -28,6 +29,10 @@ public record CatalogView(
   }
 
   public PartitionPieces partition(int partition) {
+    if (partition >= placement.partitions()) {
+      // Its caller has the number from before a restore.
+      throw new Unavailable("The bank has no partition " + partition + " any more.");
+    }
     return Objects.requireNonNull(partitions.get(partition));
   }
 

@@ -166,6 +166,11 @@ public final class Piece implements Rows {
     return new Piece(bytes.reportingTo(onDamage), shape, header, rows, this);
   }
 
+  /** Whether no piece has more rows. */
+  public boolean isFull() {
+    return count() == PieceShape.MAX_ROWS;
+  }
+
   /** Whether rows can be erased without a rewrite. */
   public boolean erasable() {
     return !shape.isFirstFormat() && !stamps();

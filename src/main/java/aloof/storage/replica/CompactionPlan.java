@@ -150,8 +150,9 @@ final class CompactionPlan {
       return listed.ref();
     }
 
+    /** Full pieces of tombstones have fewer bytes, and a merge would only make as many again. */
     boolean large() {
-      return ref().getBytes() >= LARGE_BYTES;
+      return ref().getBytes() >= LARGE_BYTES || listed.piece().isFull();
     }
 
     /** Pieces up to 2 KiB are in tier 0, up to 16 KiB in tier 1, and so on. */
