@@ -59,6 +59,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,7 @@ public final class BankNode {
   private final PeerWatch watch;
   private final List<Chore> chores = new ArrayList<>();
   private boolean standby;
+  private volatile BooleanSupplier diskFails = () -> false;
   private volatile Optional<Seat> seat = Optional.empty();
 
   /**
@@ -172,14 +174,15 @@ public final class BankNode {
                 : pace.foreground(() -> solver.handle(request)));
     endpoint.serve(
         BankCalls.COMPACT,
-        (_, nothing) -> {
-          compactor.finish();
+        (_, request) -> {
+          compactor.finish(request.getLeftOutList());
           sweeper.reclaim();
           sweeper.erase();
           slices.sweep();
           indexer.erase();
           proofs.erase(feed);
-          return nothing;
+          repairer.replaceUnerased();
+          return BankCalls.VOID;
         });
     endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
     endpoint.serve(BankCalls.PROOFS, (_, request) -> proofs.handle(request));
@@ -324,7 +327,12 @@ public final class BankNode {
   }
 
   public NodeReport report() {
-    return repairer.report();
+    return repairer.report().toBuilder().setFailing(diskFails.getAsBoolean()).build();
+  }
+
+  /** While its disk fails, the node is replaced like a silent one, and still serves what it can. */
+  public void watchDisk(BooleanSupplier fails) {
+    diskFails = fails;
   }
 
   /** Blocks until the node has warmed up on its own records, or a run has come first. */

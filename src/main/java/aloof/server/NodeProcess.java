@@ -38,7 +38,12 @@ import aloof.web.http.WebConfig;
 import aloof.web.run.Gateways;
 import aloof.web.signin.TokenIssuer;
 import aloof.web.state.WebState;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.Message;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +57,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires a bank's node to real sockets, disks and threads. While it has a seat, it is a gateway. */
 public final class NodeProcess {
+  private static final System.Logger LOG = System.getLogger("aloof.server");
+
   private final ProcessContext context;
   private final ProcessConfig config;
   private final StoreGate store;
@@ -77,7 +84,11 @@ public final class NodeProcess {
       context.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
       node.standBy(config.hasHttps());
     }
+    // No upload outlasts its process, whether or not the next one serves the API.
+    discard(uploads());
     SeatKeeper keeper = new SeatKeeper(context, this::gatewayDuties);
+    keeper.whenSeatless(() -> discard(disclosureIndex()));
+    node.watchDisk(context.disk::isFailing);
     Monitor.start(
         context,
         () -> keeper.lacking().or(() -> lacking(node)),
@@ -105,6 +116,25 @@ public final class NodeProcess {
 
   private Path views() {
     return context.data.resolve("views");
+  }
+
+  private Path uploads() {
+    return context.data.resolve("uploads");
+  }
+
+  private Path disclosureIndex() {
+    return context.data.resolve("disclosure-index");
+  }
+
+  private static void discard(Path folder) {
+    try {
+      if (Files.exists(folder)) {
+        MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      // A disk that takes no changes can still serve its pieces.
+      LOG.log(Level.ERROR, folder + " may hold records or ids, and can't be emptied: " + e);
+    }
   }
 
   private SeatKeeper.Duties gatewayDuties(HeldSeat seat) {
@@ -201,7 +231,7 @@ public final class NodeProcess {
                 Configs.routes(config.getRoutesList())),
             context.credentials,
             context.seats::addresses,
-            context.data.resolve("uploads"),
+            uploads(),
             views(),
             Optional.of(config.getHttps()).filter(HttpsConfig::hasOidc).map(HttpsConfig::getOidc),
             context::path),
@@ -265,7 +295,7 @@ public final class NodeProcess {
             ProcessContext.addresses(config.getCoordinatorsList()),
             Configs.disclosureCap(config),
             config.getTrial(),
-            context.data.resolve("disclosure-index")),
+            disclosureIndex()),
         seat.log,
         bank,
         incarnation,

@@ -139,7 +139,11 @@ final class MachinesCommand extends BankCommand {
   static void warnOfDown(BankHealth health) {
     health.getMachinesList().stream()
         .filter(machine -> !machine.getUp() && !machine.getRetired())
-        .forEach(machine -> System.err.println(machine.getName() + " is down and was left out."));
+        .forEach(machine -> warnOfDown(machine.getName()));
+  }
+
+  static void warnOfDown(String machine) {
+    System.err.println(machine + " is down and was left out.");
   }
 
   private static Map<String, Object> json(BankHealth health) {

@@ -243,7 +243,7 @@ public final class StoreCommands {
       if (endUndo) {
         client.endUndo();
       }
-      client.compact();
+      client.compact().forEach(MachinesCommand::warnOfDown);
       long undoableFrom = client.undoableFrom();
       if (client.loads(1).stream().anyMatch(load -> load.getPosition() >= undoableFrom)) {
         System.err.println(
@@ -255,7 +255,6 @@ public final class StoreCommands {
       System.out.println(
           Text.format(
               "%s has %,d pieces of %,d bytes.", bank, health.getPieces(), health.getBytes()));
-      MachinesCommand.warnOfDown(health);
     }
   }
 

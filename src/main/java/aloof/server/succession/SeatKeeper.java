@@ -33,6 +33,7 @@ public final class SeatKeeper {
   private final Function<HeldSeat, Duties> assemble;
   private final SeatTransfer transfer;
   private volatile @Nullable Seated seated;
+  private Runnable tidy = () -> {};
 
   /** Takes the seat that the process has now, if any, and starts nothing. */
   public SeatKeeper(ProcessContext context, Function<HeldSeat, Duties> assemble) {
@@ -51,6 +52,11 @@ public final class SeatKeeper {
     dropLogOfAnotherFounding();
     Seating seating = context.seats.current();
     seated = context.seatIn(seating).isPresent() ? sit(seating) : null;
+  }
+
+  /** Says what to run while the process has no seat, and takes none. Call it before the start. */
+  public void whenSeatless(Runnable tidy) {
+    this.tidy = tidy;
   }
 
   public void start() {
@@ -109,6 +115,7 @@ public final class SeatKeeper {
           }
         }
         if (given.isEmpty()) {
+          tidy.run();
           lacking().ifPresent(why -> LOG.log(Level.WARNING, why));
         }
         context.scheduler.join(CompletableFuture.anyOf(change, superseded()));

@@ -10,6 +10,7 @@ import aloof.proto.CatalogReply;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.Changes;
 import aloof.proto.ChangesQuery;
+import aloof.proto.CompactRequest;
 import aloof.proto.DayCounts;
 import aloof.proto.DaysQuery;
 import aloof.proto.HeldPieces;
@@ -152,7 +153,8 @@ public final class BankCalls {
           RecordQueries.getDefaultInstance(),
           RecordReplies.getDefaultInstance(),
           andBackup(STAFF));
-  public static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
+  public static final Method<CompactRequest, BankVoid> COMPACT =
+      method("Compact", CompactRequest.getDefaultInstance(), VOID, ALL);
   public static final Method<BankVoid, NodeReport> SCRUB =
       method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);
   public static final Method<ShardRequest, ShardReply> SOLVE =

@@ -15,8 +15,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The catalog leader's duties: it admits machines, replaces silent ones, and ends stale tickets and
- * the time for undoing loads.
+ * The catalog leader's duties: it admits machines, replaces silent and failing ones, and ends stale
+ * tickets and the time for undoing loads.
  */
 public final class CatalogLeader {
   private static final Duration LEAST_GRACE = Duration.ofSeconds(30);
@@ -78,7 +78,7 @@ public final class CatalogLeader {
         bank.submit(CatalogCommand.newBuilder().setPresent(node));
       }
     }
-    replaceSilent(placement);
+    replaceUnfit(placement);
     if (timer.olderThan(UNDO_TIME.plus(UNDO_SLACK)) > 0) {
       bank.submit(CatalogCommand.newBuilder().setEndUndo(timer.olderThan(UNDO_TIME) + 1));
     }
@@ -87,10 +87,14 @@ public final class CatalogLeader {
     }
   }
 
-  private void replaceSilent(Placement placement) {
+  private void replaceUnfit(Placement placement) {
     List<BankMachine> active =
         placement.machines().stream().filter(m -> m.getState() == State.ACTIVE).toList();
-    List<String> down = roster.down(active);
+    List<String> down =
+        active.stream()
+            .map(BankMachine::getName)
+            .filter(m -> roster.outage(m).isPresent())
+            .toList();
     // With many machines down the cause is likely the network, and copying would fill the rest.
     if (down.isEmpty() || active.size() <= COPIES || 3 * down.size() > active.size() + 1) {
       return;
@@ -99,9 +103,10 @@ public final class CatalogLeader {
     long share = health.getBytes() * COPIES / active.size();
     Duration grace = LEAST_GRACE.plusSeconds(share / GRACE_BYTES_PER_SECOND);
     for (String node : down) {
-      Duration silence = roster.silence(node);
-      if (silence.compareTo(grace) > 0 || silence.compareTo(MOST_GRACE) > 0) {
-        LOG.log(System.Logger.Level.WARNING, node + " is silent. Others now take its copies.");
+      Duration outage = roster.outage(node).orElse(Duration.ZERO);
+      if (outage.compareTo(grace) > 0 || outage.compareTo(MOST_GRACE) > 0) {
+        String fault = roster.isUp(node) ? " has a failing disk." : " is silent.";
+        LOG.log(System.Logger.Level.WARNING, node + fault + " Others now take its copies.");
         bank.submit(CatalogCommand.newBuilder().setAway(node));
         return;
       }

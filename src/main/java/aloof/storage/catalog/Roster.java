@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
 /** What one member has heard from the bank's nodes. Each member has its own, in memory only. */
 public final class Roster {
@@ -39,10 +40,11 @@ public final class Roster {
   private static final Duration SETTLED_AFTER = Duration.ofSeconds(10);
 
   /**
-   * By the clock of {@link #listened}, it was last heard then, has been up since then, and was last
-   * at full speed then.
+   * By the clock of {@link #listened}, it was last heard then, has been up since then, was last at
+   * full speed then, and last had a working disk then.
    */
-  private record Heard(long nanos, long listened, long since, long quickAt, NodeHeartbeat beat) {}
+  private record Heard(
+      long nanos, long listened, long since, long quickAt, long soundAt, NodeHeartbeat beat) {}
 
   /** The last tick by the process's clock and by {@link #listened}, and when listening began. */
   private record Tick(long nanos, long listened, long listeningSince) {}
@@ -77,7 +79,8 @@ public final class Roster {
     Heard last = heard.get(node);
     long since = last != null && heardWithin(node, DOWN_AFTER) ? last.since() : listened();
     long quickAt = last != null && beat.getSlow() ? last.quickAt() : listened();
-    heard.put(node, new Heard(scheduler.nanos(), listened(), since, quickAt, beat));
+    long soundAt = last != null && beat.getReport().getFailing() ? last.soundAt() : listened();
+    heard.put(node, new Heard(scheduler.nanos(), listened(), since, quickAt, soundAt, beat));
   }
 
   /**
@@ -102,7 +105,9 @@ public final class Roster {
   }
 
   static boolean isFull(NodeReport report) {
-    return report.getCannotStore() || !PieceStore.hasRoom(report.getFreeBytes());
+    return report.getCannotStore()
+        || report.getFailing()
+        || !PieceStore.hasRoom(report.getFreeBytes());
   }
 
   /** By name. */
@@ -115,9 +120,18 @@ public final class Roster {
   }
 
   Duration silence(String node) {
+    return since(node, Heard::listened);
+  }
+
+  /** How long a node has been silent or without a working disk, if that makes it unfit by now. */
+  Optional<Duration> outage(String node) {
+    return Optional.of(since(node, Heard::soundAt)).filter(time -> time.compareTo(DOWN_AFTER) >= 0);
+  }
+
+  private Duration since(String node, ToLongFunction<Heard> event) {
     Heard last = heard.get(node);
     return Duration.ofNanos(
-        listened() - Math.max(tick.listeningSince(), last == null ? 0 : last.listened()));
+        listened() - Math.max(tick.listeningSince(), last == null ? 0 : event.applyAsLong(last)));
   }
 
   /** Gives the benefit of the doubt just after this member's own start. */
@@ -134,11 +148,12 @@ public final class Roster {
     return machines.stream().map(BankMachine::getName).filter(name -> !isUp(name)).toList();
   }
 
-  /** The nodes that really were heard just now, by name, as they describe themselves. */
+  /** The nodes that really were heard just now with a working disk, by name, in their own words. */
   List<BankMachine> present() {
     return new TreeMap<>(heard)
         .entrySet().stream()
             .filter(last -> scheduler.nanos() - last.getValue().nanos() < DOWN_AFTER.toNanos())
+            .filter(last -> !last.getValue().beat().getReport().getFailing())
             .map(last -> sender(last.getKey(), last.getValue().beat()))
             .toList();
   }

@@ -5,12 +5,12 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.BankMachine;
-import aloof.proto.BankVoid;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
+import aloof.proto.CompactRequest;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
@@ -29,6 +29,7 @@ import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.Etags;
 import aloof.task.Scheduler;
 import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.nio.file.Path;
@@ -37,6 +38,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -371,16 +374,33 @@ public final class BankClient {
     return Duration.ofMillis(state().getHead().getKeepMillis());
   }
 
-  /** Does now what happens by itself in time: merges small pieces and erases unseen rows. */
-  public void compact() {
-    onRunningMachines(BankCalls.COMPACT);
+  /**
+   * Does now what happens by itself in time: merges small pieces and erases unseen rows.
+   *
+   * @return the machines that it took for down and left out, but for retired ones
+   */
+  @CanIgnoreReturnValue
+  public Set<String> compact() {
+    Set<String> leftOut = new TreeSet<>();
     // The second turn deletes the files that the others' compactions have replaced.
-    onRunningMachines(BankCalls.COMPACT);
+    for (int turn = 0; turn < 2; turn++) {
+      CatalogUpdate state = state();
+      var request = CompactRequest.newBuilder().addAllLeftOut(state.getDownList()).build();
+      onRunningMachines(state, BankCalls.COMPACT, request);
+      state.getHead().getLayout().getMachinesList().stream()
+          .filter(machine -> machine.getState() != BankMachine.State.RETIRED)
+          .map(BankMachine::getName)
+          .filter(state.getDownList()::contains)
+          .forEach(leftOut::add);
+    }
+    return leftOut;
   }
 
   /** Has every running machine verify all its copies now, and says how many it replaced. */
   public long scrub() {
-    return onRunningMachines(BankCalls.SCRUB).stream().mapToLong(NodeReport::getRepaired).sum();
+    return onRunningMachines(state(), BankCalls.SCRUB, BankCalls.VOID).stream()
+        .mapToLong(NodeReport::getRepaired)
+        .sum();
   }
 
   /** Moves a machine's partitions to the others. {@link #health} shows when they have them. */
@@ -456,15 +476,15 @@ public final class BankClient {
     return peers.askCatalog(BankCalls.LOADS, query).getReceiptsList();
   }
 
-  private <R extends Message> List<R> onRunningMachines(Method<BankVoid, R> method) {
-    CatalogUpdate state = state();
+  private <Q extends Message, R extends Message> List<R> onRunningMachines(
+      CatalogUpdate state, Method<Q, R> method, Q request) {
     return state.getHead().getLayout().getMachinesList().stream()
         .filter(machine -> !state.getDownList().contains(machine.getName()))
         .map(BankMachine::getAddress)
         .map(
             address ->
                 scheduler.fork(
-                    "upkeep", () -> peers.call(address, method, BankCalls.VOID, UPKEEP_TIMEOUT)))
+                    "upkeep", () -> peers.call(address, method, request, UPKEEP_TIMEOUT)))
         .toList()
         .stream()
         .map(scheduler::join)

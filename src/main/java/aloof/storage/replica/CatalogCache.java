@@ -71,21 +71,25 @@ public final class CatalogCache {
 
   /** The partitions for which a machine is the first holder that is up. */
   List<Integer> ledBy(String machine) {
-    return firstHeldBy(machine, List.of());
+    return firstHeldBy(machine, down(), List.of());
   }
 
   /** The same, but a full machine comes last, since it can't fetch the pieces to rewrite. */
   List<Integer> compactedBy(String machine) {
-    return firstHeldBy(machine, full());
+    return compactedBy(machine, down());
+  }
+
+  /** The same, by another's word on who is down. */
+  List<Integer> compactedBy(String machine, List<String> silent) {
+    return firstHeldBy(machine, silent, full());
   }
 
   private synchronized List<String> full() {
     return full;
   }
 
-  private List<Integer> firstHeldBy(String machine, List<String> last) {
+  private List<Integer> firstHeldBy(String machine, List<String> silent, List<String> last) {
     Placement placement = current(List.of()).placement();
-    List<String> silent = down();
     List<String> passedOver = Stream.concat(silent.stream(), last.stream()).toList();
     return placement.partitionsOf(machine).stream()
         .filter(

@@ -196,12 +196,17 @@ public final class Compactor {
     return work.map(chosen -> new Job(view, partition, chosen));
   }
 
-  /** Works at full speed until nothing that was stored before the call is left to do. */
-  public void finish() {
+  /**
+   * Works at full speed until nothing that was stored before the call is left to do.
+   *
+   * @param leftOut the machines that are not asked to. Members may differ on who is down
+   */
+  public void finish(List<String> leftOut) {
     long position = follower.latest(List.of()).head().getPosition();
     // Loads may keep adding work. Two passes after the first of them still clear the old.
     for (int spare = 2; spare > 0; ) {
-      List<Job> jobs = follower.withView(0, List.of(), _ -> rewrites.take(this::rewriteNext));
+      List<Job> jobs =
+          follower.withView(0, List.of(), _ -> rewrites.take(() -> rewriteNext(leftOut)));
       if (jobs.isEmpty()) {
         return;
       }
@@ -210,8 +215,8 @@ public final class Compactor {
   }
 
   /** Returns the jobs that it did. */
-  private List<Job> rewriteNext() {
-    List<Integer> partitions = follower.compactedBy(self);
+  private List<Job> rewriteNext(List<String> leftOut) {
+    List<Integer> partitions = follower.compactedBy(self, leftOut);
     CatalogView view = follower.latest(partitions);
     List<Job> jobs = new ArrayList<>();
     for (int partition : partitions) {

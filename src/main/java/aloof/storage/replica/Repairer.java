@@ -91,16 +91,38 @@ public final class Repairer {
     for (PieceName name : store.damagedNames()) {
       if (name.partition() < follower.view().placement().partitions()) {
         CatalogView view = follower.current(List.of(name.partition()));
-        Optional<PieceRef> listed =
-            view.partition(name.partition()).getPiecesList().stream()
-                .filter(piece -> PieceName.of(piece).equals(name))
-                .findFirst();
+        Optional<PieceRef> listed = listed(view, name);
         if (!view.ended(name.ticket()) || listed.isPresent()) {
           try {
             fetcher.fetch(view, List.of(listed.orElse(name.toRef())), _ -> {});
           } catch (Unavailable _) {
             // No holder's copy is at stake, so a scrub doesn't fail for it.
           }
+        }
+      }
+    }
+  }
+
+  private static Optional<PieceRef> listed(CatalogView view, PieceName name) {
+    return view.partition(name.partition()).getPiecesList().stream()
+        .filter(piece -> PieceName.of(piece).equals(name))
+        .findFirst();
+  }
+
+  /** Replaces the damaged files that may hold erased rows, since those can't be wiped, or fails. */
+  public void replaceUnerased() {
+    for (PieceName name : store.damagedNames()) {
+      if (name.partition() < follower.view().placement().partitions()) {
+        CatalogView view = follower.latest(List.of(name.partition()));
+        try {
+          listed(view, name)
+              .filter(piece -> !piece.getErased().isEmpty())
+              .ifPresent(piece -> fetcher.fetch(view, List.of(piece), _ -> {}));
+        } catch (Unavailable e) {
+          throw new Unavailable(
+              "The damaged %s on %s may still hold erased rows. %s"
+                  .formatted(name.file(), self, e.getMessage()),
+              e);
         }
       }
     }

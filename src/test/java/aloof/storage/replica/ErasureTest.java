@@ -2,11 +2,15 @@ package aloof.storage.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CompactRequest;
 import aloof.sim.SimDisk;
+import aloof.storage.catalog.BankCalls;
 import aloof.storage.piece.Batch;
 import aloof.storage.replica.SimBank.Row;
 import com.google.protobuf.ByteString;
@@ -112,6 +116,40 @@ class ErasureTest {
     bank.disks.get(away).full(false);
     bank.sim.runFor(Duration.ofMinutes(1));
     assertErasedInPlace();
+  }
+
+  @Test
+  void aCompactionFailsWhileADamagedCopyWithErasedRowsCannotBeReplaced() {
+    load(1, 3);
+    SimDisk full = bank.disks.get(bank.name(2));
+    deleteSecrets();
+    full.capacity(0);
+    files.forEach(full::flipBit);
+    assertThrows(Unavailable.class, bank.client::scrub);
+    bank.sim.runFor(Duration.ofSeconds(5));
+    String said = assertThrows(Unavailable.class, bank::endUndoAndCompact).getMessage();
+    assertTrue(said.contains("may still hold erased rows"), said);
+
+    full.capacity(1L << 39);
+    bank.client.compact();
+    assertErasedInPlace();
+  }
+
+  /** As if the asked member had missed its heartbeats, and the other nodes had not. */
+  @Test
+  void aMachineThatACompactionLeavesOutKeepsNoOtherFromErasing() {
+    load(1, 3);
+    bank.delete(bank.rows(0, 400, 0).keySet());
+    bank.client.endUndo();
+    var request = CompactRequest.newBuilder().addLeftOut(bank.name(2)).build();
+    for (int node : List.of(0, 1, 0, 1)) {
+      bank.call(bank.name(node), BankCalls.COMPACT, request);
+    }
+    assertEquals(0, bank.client.health().getPieces());
+
+    bank.cutPower(bank.name(2));
+    bank.sim.runFor(Duration.ofSeconds(10));
+    assertEquals(Set.of(bank.name(2)), bank.client.compact());
   }
 
   @Test

@@ -12,6 +12,7 @@ import aloof.node.BankNode;
 import aloof.proto.LoadReceipt;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.sim.SimDisk;
@@ -30,6 +31,7 @@ import aloof.storage.piece.Batch;
 import aloof.storage.piece.Disk;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -109,6 +111,12 @@ final class SimBank {
     var port = network.attach(process, "late", new Caller(Role.CLIENT, name, "loader"));
     new BankCaller(config::members, port, process)
         .askCatalog(BankCalls.COMMAND, steps.withheld.getFirst());
+  }
+
+  <Q extends Message> void call(String node, Method<Q, ?> method, Q request) {
+    SimProcess process = sim.process("caller");
+    var port = network.attach(process, "caller", new Caller(Role.CLIENT, name, "operator"));
+    var _ = process.join(port.call(node, method, request, Duration.ofMinutes(1)));
   }
 
   PieceCopier copier() {

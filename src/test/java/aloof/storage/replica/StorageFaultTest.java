@@ -456,4 +456,29 @@ class StorageFaultTest {
     bank.assertTidy();
     bank.assertHolds(bank.rows(0, 500, 0));
   }
+
+  @Test
+  void aRunningNodeWhoseDiskFailsIsReplacedUntilItWorksAgain() {
+    SimBank bank = bank(1, 5, SCHEMA);
+    var rows = bank.rows(0, 400, 1);
+    bank.load(rows);
+    bank.client.compact();
+    String sick = bank.name(4);
+    List<String> held = bank.disks.get(sick).names();
+    bank.disks.get(sick).failWrites();
+    held.forEach(bank.disks.get(sick)::lose);
+    bank.node(sick).watchDisk(() -> true);
+    bank.sim.runFor(Duration.ofSeconds(20));
+    held.forEach(file -> assertEquals(2, bank.copies().get(file), file));
+    bank.sim.runFor(Duration.ofMinutes(1));
+    held.forEach(file -> assertEquals(3, bank.copies().get(file), file));
+    String summary = bank.client.health().getSummary();
+    assertTrue(summary.contains("three copies") && summary.contains("disks: " + sick), summary);
+
+    bank.disks.get(sick).full(false);
+    bank.node(sick).watchDisk(() -> false);
+    bank.sim.runFor(Duration.ofMinutes(2));
+    assertEquals(held, bank.disks.get(sick).names());
+    bank.assertHolds(rows);
+  }
 }
