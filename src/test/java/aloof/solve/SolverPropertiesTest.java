@@ -98,6 +98,7 @@ class SolverPropertiesTest {
             schema, 1 + random.nextInt(4), new int[] {1, 2, 2, 3, 6}[random.nextInt(5)], SCHEDULER);
     consortium.cap = Long.MAX_VALUE;
     VoucherWatch watch = new VoucherWatch(consortium);
+    consortium.steerer = watch::sent;
     consortium.listener = watch;
     Supplier<double[]> points = points(random, features);
     int most = random.nextInt(8) == 0 ? 3600 / consortium.data.getFirst().size() : 200;

@@ -33,10 +33,8 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
     this.consortium = consortium;
   }
 
-  @Override
-  public synchronized void accept(BankRequest request, BankReply reply) {
-    sealed.note(
-        reply.getDisclose(), consortium.gateway(reply.getBank()).sealedValues(request, reply));
+  /** Calls to one bank overlap, so it may vouch for a claim before it has answered that. */
+  synchronized BankRequest sent(BankRequest request) {
     News news = sealed.open(request.getNews());
     long place = news.getFirstCandidate();
     for (double[] point : Codec.points(news.getPoints(), news.getGroupsCount())) {
@@ -45,6 +43,13 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
     if (request.getMeasure().getClaimsCount() > 0) {
       claims.add(request);
     }
+    return request;
+  }
+
+  @Override
+  public synchronized void accept(BankRequest request, BankReply reply) {
+    sealed.note(
+        reply.getDisclose(), consortium.gateway(reply.getBank()).sealedValues(request, reply));
     if (reply.hasVouchers()) {
       claims.forEach(this::note);
       claims.clear();
@@ -79,6 +84,7 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
         if (vouchers.getSizes(proof) > 0 || vouchers.getNeeds(proof) != Vouchers.Need.MEMBERS) {
           miscounts.add(bank + " vouches for " + handle + ", which nobody has claimed");
         }
+        ring += vouchers.getSizes(proof);
         continue;
       }
       double[] squares =
