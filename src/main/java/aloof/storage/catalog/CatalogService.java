@@ -1,5 +1,7 @@
 package aloof.storage.catalog;
 
+import aloof.task.Turnstile;
+import aloof.task.SharedRounds;
 import aloof.model.Refusal;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
@@ -21,10 +23,20 @@ import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.List;
 
-/** A member's answers to the bank's nodes and loaders. */
+/**
+ * A member's answers to the bank's nodes and loaders. Hundreds may call at one moment, and Raft's
+ * threads get no more of a core than each of theirs. So they share what they ask of the log, or
+ * take turns at it.
+ */
 public final class CatalogService {
   private static final Duration HOLD_TIME = Duration.ofSeconds(4);
   private static final Duration HOLD_POLL = Duration.ofMillis(20);
+
+  /** Enough for a disk's sync to serve several. */
+  private static final int COMMANDS_AT_ONCE = 8;
+
+  /** With the command's own time, this is within a caller's 20 s. */
+  private static final Duration LONGEST_TURN = Duration.ofSeconds(10);
 
   private record Hold(long ticket, long untilNanos) {}
 
@@ -34,6 +46,9 @@ public final class CatalogService {
   private final Roster roster;
   private final ReplicatedLog log;
   private final Scheduler scheduler;
+  private final SharedRounds founding;
+  private final SharedRounds catchUp;
+  private final Turnstile commands;
   private volatile Hold hold;
 
   public CatalogService(
@@ -50,6 +65,9 @@ public final class CatalogService {
     this.catalog = catalog;
     this.roster = roster;
     this.log = log;
+    this.founding = new SharedRounds(bank::found, scheduler);
+    this.catchUp = new SharedRounds(bank::catchUp, scheduler);
+    this.commands = new Turnstile(COMMANDS_AT_ONCE, LONGEST_TURN, scheduler);
   }
 
   public void serve(Endpoint endpoint) {
@@ -65,31 +83,31 @@ public final class CatalogService {
     endpoint.serve(
         BankCalls.HEALTH,
         (_, _) -> {
-          log.catchUp(Bank.RAFT_TIMEOUT);
+          catchUp.run();
           return bank.health();
         });
     endpoint.serve(
         BankCalls.LOADS,
         (_, query) -> {
-          log.catchUp(Bank.RAFT_TIMEOUT);
+          catchUp.run();
           return LoadReceipts.newBuilder().addAllReceipts(receipts(query)).build();
         });
     endpoint.serve(
         BankCalls.CHANGES,
         (_, query) -> {
-          log.catchUp(Bank.RAFT_TIMEOUT);
+          catchUp.run();
           return catalog.changes(query, scheduler.now());
         });
     endpoint.serve(
         BankCalls.NOTE,
         (_, note) -> {
-          log.catchUp(Bank.RAFT_TIMEOUT);
+          catchUp.run();
           return catalog.note(note.getName());
         });
     endpoint.serve(
         BankCalls.NOTE_NAMES,
         (_, prefix) -> {
-          log.catchUp(Bank.RAFT_TIMEOUT);
+          catchUp.run();
           return NoteNames.newBuilder().addAllNames(catalog.noteNames(prefix.getName())).build();
         });
   }
@@ -159,7 +177,7 @@ public final class CatalogService {
     if (command.hasKeepMillis()) {
       signed.setBy(caller.name());
     }
-    CatalogResult result = bank.submit(signed);
+    CatalogResult result = commands.take(() -> bank.submit(signed));
     var reply = CatalogReply.newBuilder().setResult(result);
     if (command.hasBegin() || command.hasBeginRestore() || result.getOvertaken()) {
       reply.setUpdate(
@@ -181,11 +199,14 @@ public final class CatalogService {
 
   /** Any member's state was committed once, so it serves wherever it is new enough. */
   private CatalogUpdate query(CatalogQuery query) {
-    CatalogHead head = bank.found();
+    if (catalog.head().getRevision() == 0) {
+      founding.run();
+    }
+    CatalogHead head = catalog.head();
     if (query.getLatest()
         || head.getRevision() < query.getMinRevision()
         || head.getPosition() < query.getMinPosition()) {
-      log.catchUp(Bank.RAFT_TIMEOUT);
+      catchUp.run();
     }
     CatalogUpdate.Builder update = catalog.update(query);
     update.addAllDown(roster.down(update.getHead().getLayout().getMachinesList()));

@@ -1,0 +1,112 @@
+package aloof.storage.catalog;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Schema;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogQuery;
+import aloof.raft.ReplicatedLog;
+import aloof.rpc.Caller;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import aloof.sim.SimNetwork;
+import aloof.sim.SimProcess;
+import aloof.sim.SimRaft;
+import aloof.sim.Simulation;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.Message;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All of a large bank calls one member at once. Each use of its log takes a simulated 100 ms. */
+class CatalogServiceTest {
+  private static final int CALLERS = 200;
+
+  private final Simulation sim = new Simulation(1);
+  private final SimNetwork network = new SimNetwork(sim);
+  private final SimProcess member = sim.process("member");
+  private final SimNetwork.Port callers =
+      network.attach(sim.process("loader"), "loader", new Caller(Role.CLIENT, "bank", "loader"));
+  private final Catalog catalog = new Catalog();
+  private int atTheLog;
+  private int mostAtTheLog;
+
+  @BeforeEach
+  void serve() {
+    var port = network.attach(member, "member", new Caller(Role.GATEWAY, "bank", "member"));
+    SimRaft.Log raft = new SimRaft(sim, network, List.of("member")).join(member);
+    raft.register(catalog);
+    raft.start();
+    ReplicatedLog log = slow(raft);
+    var config =
+        new BankConfig(
+            "bank",
+            new Schema(List.of(new Schema.Feature("a", 1)), false),
+            new TreeMap<>(Map.of("member", "member")),
+            List.of("member"));
+    var roster = new Roster(member);
+    var bank = new Bank(config, catalog, roster, log, port, member);
+    new CatalogService("member", bank, catalog, roster, log, member).serve(port);
+    assertTrue(sim.runUntil(() -> raft.leaderTerm() != 0, Duration.ofMinutes(1)));
+  }
+
+  private ReplicatedLog slow(ReplicatedLog log) {
+    return Reflection.newProxy(
+        ReplicatedLog.class,
+        (_, method, arguments) -> {
+          if (List.of("submit", "catchUp").contains(method.getName())) {
+            mostAtTheLog = Math.max(mostAtTheLog, ++atTheLog);
+            member.sleep(Duration.ofMillis(100));
+            atTheLog--;
+          }
+          try {
+            return method.invoke(log, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private <Q extends Message, R extends Message> List<R> allCall(
+      Method<Q, R> method, IntFunction<Q> request) {
+    List<CompletableFuture<R>> replies =
+        IntStream.range(0, CALLERS)
+            .mapToObj(i -> callers.call("member", method, request.apply(i), Duration.ofSeconds(20)))
+            .toList();
+    sim.runFor(Duration.ofSeconds(21));
+    return replies.stream().map(reply -> reply.getNow(null)).toList();
+  }
+
+  @Test
+  void aNewBankIsFoundedOnceForAllWhoAsk() {
+    allCall(BankCalls.QUERY, _ -> CatalogQuery.newBuilder().setMinRevision(1).build())
+        .forEach(update -> assertEquals(1, update.getHead().getRevision()));
+  }
+
+  @Test
+  void readsShareTheirLookAtTheLog() {
+    allCall(BankCalls.QUERY, _ -> CatalogQuery.getDefaultInstance());
+    mostAtTheLog = 0;
+    allCall(BankCalls.QUERY, _ -> CatalogQuery.newBuilder().setLatest(true).build())
+        .forEach(update -> assertEquals(catalog.head(), update.getHead()));
+    assertEquals(1, mostAtTheLog);
+  }
+
+  @Test
+  void commandsTakeTurnsAndAllCommit() {
+    var replies =
+        allCall(BankCalls.COMMAND, i -> CatalogCommand.newBuilder().setBegin("load " + i).build());
+    assertEquals(
+        CALLERS, replies.stream().map(reply -> reply.getResult().getTicket()).distinct().count());
+    assertEquals(8, mostAtTheLog);
+  }
+}
