@@ -43,7 +43,7 @@ have the only copy. Starting it, even empty, ends the wait.
 ## What is left
 
 - A member that restarts after it has left offers nothing. That is its failure, so losing a second disk in the same seconds is past the promise.
-- A moved coordinator or gateway has no successor until the operator starts it. The group has one member fewer until then, and [the loss remains possible](bugs/move-drops-a-committed-load.md).
+- A moved coordinator or gateway has no successor until the operator starts it. The group has one member fewer until then, so [a move waits until those who stay have the log](bugs/move-drops-a-committed-load.md).
 - A lead said that a wiped follower's old acknowledgement still counts among five, since the leader keeps its match index. It does count, and
   that is safe: the leader had the entry when the follower took its floor, so the follower votes for no log without it. It is the same as a wipe just after the commit.
 

@@ -326,6 +326,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     submit(handovers, FeatureLevel.SIXTH, next.build().toByteString(), ATTEMPT.multipliedBy(2));
   }
 
+  /**
+   * Returns once a majority of the seating that this member knows has all that was committed. Only
+   * such a majority can commit a further entry, and whoever has that has all before it.
+   */
+  public void replicate(Duration timeout) {
+    commit(level, FeatureLevel.encode(level.current()), scheduler.nanos() + timeout.toNanos());
+  }
+
   /** Gives the group's seating a founding, after which no other site's seating can replace it. */
   public void found() {
     Seating next =

@@ -35,6 +35,7 @@ public final class CoordinatorMove {
         folder.operator(),
         MOVE,
         PeerAddress.newBuilder().setName(name).setAddress(to.address()).build());
+    MovedSeat.await(folder, folder.operator(), name, to);
     book.move(name, to);
   }
 

@@ -11,14 +11,10 @@ import aloof.server.setup.AddressBook;
 import aloof.server.setup.ClusterFolder;
 import aloof.server.setup.ConsortiumPlan.Machine;
 import aloof.storage.load.BankClient;
-import java.time.Duration;
 import java.util.List;
 
 /** Registers another address for a machine of a running bank. */
 public final class MachineMove {
-  private static final Duration SEAT_WAIT = Duration.ofMinutes(1);
-  private static final Duration PAUSE = Duration.ofMillis(250);
-
   private MachineMove() {}
 
   /** Commits the move, and then writes it into the folder. It may be repeated. */
@@ -34,7 +30,10 @@ public final class MachineMove {
             .setAddress(to.address())
             .setCopy(folder.copy(to.bank()).value())
             .build());
-    awaitSeat(folder, name, to);
+    if (Seats.named(name, folder.seating(to.bank())).isPresent()) {
+      // The leader's Succession moves a seat to its holder's registered address.
+      MovedSeat.await(folder, folder.bank(to.bank()), name, to);
+    }
     book.move(name, to);
   }
 
@@ -58,20 +57,5 @@ public final class MachineMove {
 
   private static boolean votes(MachineHealth machine) {
     return machine.getUp() && machine.getVoting();
-  }
-
-  /** The leader's {@link Succession} moves a seat to its holder's registered address. */
-  private static void awaitSeat(ClusterFolder folder, String name, Machine to) {
-    long deadline = folder.scheduler().nanos() + SEAT_WAIT.toNanos();
-    while (Seats.named(name, folder.seating(to.bank()))
-        .filter(holder -> !holder.getAddress().equals(to.address()))
-        .isPresent()) {
-      if (folder.scheduler().nanos() > deadline) {
-        throw new Unavailable(
-            "The seat of %s has not moved yet. Keep all gateways running, and repeat the command."
-                .formatted(name));
-      }
-      folder.scheduler().sleep(PAUSE);
-    }
   }
 }

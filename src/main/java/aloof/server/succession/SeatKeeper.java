@@ -89,6 +89,7 @@ public final class SeatKeeper {
 
   private Seated sit(Seating seating) {
     HeldSeat seat = new HeldSeat(context, seating);
+    MovedSeat.serve(seat);
     return new Seated(seat, assemble.apply(seat));
   }
 

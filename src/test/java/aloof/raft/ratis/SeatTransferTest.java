@@ -2,8 +2,10 @@ package aloof.raft.ratis;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Unavailable;
 import aloof.proto.Seating;
 import aloof.raft.membership.Member;
 import aloof.raft.ratis.TestRaftGroup.Node;
@@ -85,6 +87,23 @@ final class SeatTransferTest {
   void theLeaderStaysDown(String members) throws IOException {
     handOver(members, false);
     group.kill(leader);
+    group.seat(HEIR, next);
+    assertGoesOn();
+  }
+
+  /** A moved member's successor starts only after the old host is off. */
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "abcde"})
+  void theLeavingMemberIsNeededUntilThoseWhoStayHaveTheLog(String members) throws IOException {
+    handOver(members, false);
+    RatisLog log = group.node(leader).log;
+    assertThrows(Unavailable.class, () -> log.replicate(Duration.ofMillis(500)));
+    group.stalled.clear();
+    log.replicate(TestRaftGroup.PATIENCE);
+
+    group.deaf.add(leaving);
+    empty(leader);
+    group.standBy(HEIR);
     group.seat(HEIR, next);
     assertGoesOn();
   }
