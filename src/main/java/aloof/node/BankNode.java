@@ -32,6 +32,7 @@ import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogLeader;
 import aloof.storage.catalog.CatalogService;
 import aloof.storage.catalog.CopyCount;
+import aloof.storage.catalog.Heartbeats;
 import aloof.storage.catalog.MachineAddresses;
 import aloof.storage.catalog.Roster;
 import aloof.storage.piece.Disk;
@@ -403,7 +404,9 @@ public final class BankNode {
                   });
     }
     if (CopyCount.isInformed(beat.getReport()) || config.nodes().size() > MOST_NODES_TO_HURRY) {
-      scheduler.sleep(SECOND.minus(FIRST_HEARTBEATS));
+      int machines =
+          ready() ? follower.view().head().getLayout().getMachinesCount() : config.nodes().size();
+      scheduler.sleep(Heartbeats.scaled(SECOND, machines).minus(FIRST_HEARTBEATS));
     }
   }
 

@@ -1,7 +1,5 @@
 package aloof.storage.catalog;
 
-import aloof.task.Turnstile;
-import aloof.task.SharedRounds;
 import aloof.model.Refusal;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
@@ -20,6 +18,8 @@ import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Role;
 import aloof.task.Scheduler;
+import aloof.task.SharedRounds;
+import aloof.task.Turnstile;
 import java.time.Duration;
 import java.util.List;
 
@@ -214,10 +214,11 @@ public final class CatalogService {
   }
 
   private NodeHeartbeatReply heartbeat(Caller caller, NodeHeartbeat beat) {
+    CatalogHead head = catalog.head();
     if (caller.name().equals(self)) {
+      roster.expect(head.getLayout().getMachinesCount());
       roster.tick();
     }
-    CatalogHead head = catalog.head();
     // A process at another address is answered all the same, and so learns why it may not serve.
     if (MachineAddresses.objection(head.getLayout(), Roster.sender(caller.name(), beat))
         .isEmpty()) {

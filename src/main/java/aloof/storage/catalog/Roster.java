@@ -26,6 +26,7 @@ import java.util.function.ToLongFunction;
 
 /** What one member has heard from the bank's nodes. Each member has its own, in memory only. */
 public final class Roster {
+  // These three are for a heartbeat each second, and grow with its period.
   private static final Duration DOWN_AFTER = Duration.ofMillis(3500);
 
   /** Ticks come every second. For the rest of a longer gap this process was paused or swamped. */
@@ -52,6 +53,7 @@ public final class Roster {
   private final Scheduler scheduler;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
   private volatile Tick tick;
+  private volatile int machines;
 
   public Roster(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -65,19 +67,29 @@ public final class Roster {
   synchronized void tick() {
     long now = scheduler.nanos();
     long listened = listened();
-    boolean paused = now - tick.nanos() > DOWN_AFTER.toNanos();
+    boolean paused = now - tick.nanos() > scaled(DOWN_AFTER).toNanos();
     tick = new Tick(now, listened, paused ? listened : tick.listeningSince());
+  }
+
+  /** Takes the size of the bank, which sets the pace of its heartbeats. */
+  void expect(int count) {
+    machines = count;
+  }
+
+  private Duration scaled(Duration time) {
+    return Heartbeats.scaled(time, machines);
   }
 
   /** A clock that stands still while this process is paused and can hear no one. */
   private long listened() {
     Tick last = tick;
-    return last.listened() + Math.min(scheduler.nanos() - last.nanos(), LONGEST_TICK.toNanos());
+    return last.listened()
+        + Math.min(scheduler.nanos() - last.nanos(), scaled(LONGEST_TICK).toNanos());
   }
 
   void hear(String node, NodeHeartbeat beat) {
     Heard last = heard.get(node);
-    long since = last != null && heardWithin(node, DOWN_AFTER) ? last.since() : listened();
+    long since = last != null && heardWithin(node, scaled(DOWN_AFTER)) ? last.since() : listened();
     long quickAt = last != null && beat.getSlow() ? last.quickAt() : listened();
     long soundAt = last != null && beat.getReport().getFailing() ? last.soundAt() : listened();
     heard.put(node, new Heard(scheduler.nanos(), listened(), since, quickAt, soundAt, beat));
@@ -125,7 +137,8 @@ public final class Roster {
 
   /** How long a node has been silent or without a working disk, if that makes it unfit by now. */
   Optional<Duration> outage(String node) {
-    return Optional.of(since(node, Heard::soundAt)).filter(time -> time.compareTo(DOWN_AFTER) >= 0);
+    return Optional.of(since(node, Heard::soundAt))
+        .filter(time -> time.compareTo(scaled(DOWN_AFTER)) >= 0);
   }
 
   private Duration since(String node, ToLongFunction<Heard> event) {
@@ -141,7 +154,7 @@ public final class Roster {
 
   /** Whether a node has been down for at least this long. */
   boolean isDown(String node, Duration time) {
-    return silence(node).compareTo(DOWN_AFTER.plus(time)) >= 0;
+    return silence(node).compareTo(scaled(DOWN_AFTER).plus(time)) >= 0;
   }
 
   List<String> down(List<BankMachine> machines) {
@@ -152,7 +165,8 @@ public final class Roster {
   List<BankMachine> present() {
     return new TreeMap<>(heard)
         .entrySet().stream()
-            .filter(last -> scheduler.nanos() - last.getValue().nanos() < DOWN_AFTER.toNanos())
+            .filter(
+                last -> scheduler.nanos() - last.getValue().nanos() < scaled(DOWN_AFTER).toNanos())
             .filter(last -> !last.getValue().beat().getReport().getFailing())
             .map(last -> sender(last.getKey(), last.getValue().beat()))
             .toList();
@@ -182,7 +196,7 @@ public final class Roster {
           MachineHealth.newBuilder()
               .setName(machine.getName())
               .setAddress(machine.getAddress())
-              .setUp(there && heardWithin(machine.getName(), DOWN_AFTER))
+              .setUp(there && heardWithin(machine.getName(), scaled(DOWN_AFTER)))
               .setMember(member)
               .setVoting(member && beat.getVoting())
               .setStandby(beat.getStandby())
@@ -221,7 +235,7 @@ public final class Roster {
     var count = new CopyCount(placement, health.getMachinesList(), MachineHealth::getUp);
     var withLate =
         new CopyCount(
-            placement, health.getMachinesList(), m -> heardWithin(m.getName(), GONE_AFTER));
+            placement, health.getMachinesList(), m -> heardWithin(m.getName(), scaled(GONE_AFTER)));
     boolean starting = false;
     int fewestDomains = COPIES;
     for (PartitionPieces partition : partitions) {

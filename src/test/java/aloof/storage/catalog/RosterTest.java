@@ -44,6 +44,19 @@ class RosterTest {
   }
 
   @Test
+  void aLargeBanksNodesBeatLessOftenAndMayMissAsMany() {
+    roster.expect(192);
+    assertEquals(ofSeconds(3), Heartbeats.scaled(ofSeconds(1), 192));
+    assertEquals(ofSeconds(1), Heartbeats.scaled(ofSeconds(1), 60));
+    roster.hear("node", NodeHeartbeat.getDefaultInstance());
+    for (int missed = 1; missed <= 4; missed++) {
+      sim.runFor(ofSeconds(3));
+      roster.tick();
+      assertEquals(missed < 4, roster.isUp("node"));
+    }
+  }
+
+  @Test
   void aMembersOwnPauseCondemnsNoOne() {
     listen(10);
     roster.hear("node", NodeHeartbeat.getDefaultInstance());
