@@ -1,5 +1,7 @@
 package aloof.gateway;
 
+import static aloof.gateway.SharedScoring.isScored;
+
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.ledger.ScoreRules;
@@ -7,7 +9,6 @@ import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.model.Score;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -85,21 +86,13 @@ final class RecordScorer {
     return request.getIdsList().stream().map(schema.get()::parseId);
   }
 
-  /** A limit that stops a batch may have room for its first requests, which then go one by one. */
   private void answer(List<ScoreQueue.Asked> batch) {
-    RunRecord run = run(batch);
-    boolean singly = batch.size() > 1 && !isScored(run) && run.getWaitingForCount() == 0;
-    for (ScoreQueue.Asked asked : batch) {
-      if (singly) {
-        run = run(List.of(asked));
-        singly = isScored(run) || run.getReason().equals(Score.NO_RECORD);
-      }
-      asked.answer().complete(isScored(run) ? ordered(run, asked.request()) : run);
-    }
-  }
-
-  private static boolean isScored(RunRecord run) {
-    return run.getStatus() == RunRecord.Status.SCORED;
+    SharedScoring.answer(
+        batch,
+        asked -> ids(asked.request()).distinct().count(),
+        this::run,
+        (asked, run) ->
+            asked.answer().complete(isScored(run) ? ordered(run, asked.request()) : run));
   }
 
   private RunRecord run(List<ScoreQueue.Asked> batch) {

@@ -9,7 +9,6 @@ import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.model.Unavailable;
 import aloof.proto.RunRecord;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
@@ -17,7 +16,6 @@ import aloof.web.http.Call;
 import aloof.web.http.Problem;
 import aloof.web.http.Route;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
-import io.helidon.http.Status;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -67,13 +65,13 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
     ScoreQuestion asked = call.json(ScoreQuestion.class);
     int neighbors = requireNonNullElse(asked.neighbors(), Limits.USUAL_NEIGHBORS);
     Limits.checkQuestion(1, neighbors);
-    Long snapshot = asked.snapshot();
+    OptionalLong snapshot = snapshot(asked.snapshot());
     String id =
-        bank.records(snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot))
+        bank.records(snapshot)
             .find(asked.id())
             .orElseThrow(() -> Problem.notFound("This bank holds no record with that id."))
             .id();
-    return RunJson.score(scored(List.of(id), snapshot, neighbors), id);
+    return RunJson.score(BatchScorer.requireScored(run(List.of(id), snapshot, neighbors)), id);
   }
 
   private BatchScores batch(Call call) {
@@ -84,35 +82,29 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
     if (asked.ids().stream().anyMatch(Objects::isNull)) {
       throw new Refusal("An id can't be null.");
     }
-    Long snapshot = asked.snapshot();
-    List<String> stored =
-        bank
-            .records(snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot))
-            .findAll(asked.ids())
-            .stream()
-            .map(StoredRecords.Found::id)
-            .toList();
+    var scored =
+        new BatchScorer(
+                at ->
+                    bank.records(at).findAll(asked.ids()).stream()
+                        .map(StoredRecords.Found::id)
+                        .toList(),
+                (ids, at) -> run(ids, at, neighbors))
+            .score(snapshot(asked.snapshot()));
     Schema schema = gateway.schema();
     Map<RecordId, Double> scores = new HashMap<>();
-    if (!stored.isEmpty()) {
-      RunRecord run = scored(stored, snapshot, neighbors);
-      snapshot = run.getQuestion().getSnapshot();
-      stored.forEach(id -> scores.put(schema.parseId(id), run.getScores(scores.size())));
-      scores.values().removeIf(score -> score.isNaN());
-    }
+    scored.scores().forEach((id, score) -> scores.put(schema.parseId(id), score));
     return new BatchScores(
-        snapshot,
+        scored.snapshot().isPresent() ? scored.snapshot().getAsLong() : null,
         asked.ids().stream().map(id -> new IdScore(id, scores.get(schema.parseId(id)))).toList());
   }
 
-  private RunRecord scored(List<String> ids, @Nullable Long snapshot, int neighbors) {
-    RunRecord run =
-        gateway.scores().scores(ids, requireNonNullElse(snapshot, 0L), neighbors, DEADLINE);
+  private static OptionalLong snapshot(@Nullable Long asked) {
+    return asked == null ? OptionalLong.empty() : OptionalLong.of(asked);
+  }
+
+  private RunRecord run(List<String> ids, OptionalLong snapshot, int neighbors) {
+    RunRecord run = gateway.scores().scores(ids, snapshot.orElse(0), neighbors, DEADLINE);
     runs.awaitCopy(run.getRevision());
-    return switch (run.getStatus()) {
-      case SCORED -> run;
-      case REFUSED -> throw new Problem(Status.CONFLICT_409, run.getReason());
-      default -> throw new Unavailable(run.getReason());
-    };
+    return run;
   }
 }
