@@ -12,6 +12,7 @@ import aloof.model.Unavailable;
 import com.google.common.base.Throwables;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +29,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Names and numbers that are read back must not depend on the shell's language.
+    Locale.setDefault(Locale.ROOT);
     int code = execute(args);
     // System.out throws nothing when a write fails.
     if (System.out.checkError()) {

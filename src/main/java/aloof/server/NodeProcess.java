@@ -10,6 +10,7 @@ import aloof.gateway.TrafficRecord;
 import aloof.index.store.Memory;
 import aloof.node.BankNode;
 import aloof.proto.BankHealth;
+import aloof.proto.Crossing;
 import aloof.proto.HttpsConfig;
 import aloof.proto.ProcessConfig;
 import aloof.raft.ratis.BackupService;
@@ -53,6 +54,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Wires a bank's node to real sockets, disks and threads. While it has a seat, it is a gateway. */
@@ -307,9 +309,11 @@ public final class NodeProcess {
         context.trust.keepIn(seat.log),
         history ->
             CertificateNotary.of(context.credentials, context.files.memberAuthorities(), history),
-        config.getRecordTraffic().isEmpty()
-            ? _ -> {}
-            : new TrafficRecord(context.path(config.getRecordTraffic())));
+        context
+            .files
+            .trafficRecord(context.data)
+            .<Consumer<Crossing>>map(TrafficRecord::new)
+            .orElse(_ -> {}));
   }
 
   private static Optional<String> lacking(BankNode node) {

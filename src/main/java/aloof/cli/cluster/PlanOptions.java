@@ -31,12 +31,13 @@ final class PlanOptions {
       names = "--disclosure-cap",
       paramLabel = "R",
       description =
-          "The most records that a bank discloses in any 24 hours. In a local cluster or a trial, any question may use them.")
+          "The most records that a bank discloses for a night. In a local cluster or a trial, any question may use them.")
   private @Nullable Long disclosureCap;
 
   @Option(
       names = "--record-traffic",
-      description = "Gateways keep a copy of every cross-site message, in DIR/traffic.")
+      description =
+          "Gateways keep a copy of every cross-site message, in traffic.log of their data folders. A local cluster has them in DIR/traffic.")
   boolean recordTraffic;
 
   @Option(

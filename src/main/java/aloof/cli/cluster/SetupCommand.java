@@ -69,11 +69,20 @@ final class SetupCommand {
               paramLabel = "HOST:PORT",
               description = "An HTTP CONNECT proxy for a bank's link to the coordinators.")
           @Nullable String proxy,
+      @Option(
+              names = "--refound",
+              description = "Replace the founding schema of a site that has never been started.")
+          boolean refound,
       @Mixin PlanOptions options) {
     Optional<HostAndPort> through = Optional.ofNullable(proxy).map(Configs::address);
     Schema schema = options.schema();
-    if (!options.namesSchema() && Files.exists(new FolderPaths(dir).cluster())) {
+    if (!(refound && options.namesSchema()) && Files.exists(new FolderPaths(dir).cluster())) {
       try (ClusterFolder folder = ClusterFolder.open(dir)) {
+        if (options.namesSchema() && !schema.toMessage().equals(folder.schema().toMessage())) {
+          throw new Refusal(
+              "%s was founded with another schema, which its configs must keep, also after aloof schema --set. Repeat the command without a schema. Only if none of its machines has ever been started, give --refound."
+                  .formatted(dir));
+        }
         schema = folder.schema();
       }
     }

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class Doctor {
   public enum Grade {
     OK,
+    /** It may pass by itself, has time, or only costs speed. */
     WARN,
     FAIL
   }
@@ -81,6 +82,7 @@ public final class Doctor {
     Doctor doctor = new Doctor(ProcessFiles.read(config), data);
     Optional<Credentials> credentials = doctor.certificates();
     doctor.disk();
+    doctor.files.trafficRecord(doctor.data).ifPresent(doctor::traffic);
     doctor.ports();
     credentials.ifPresent(doctor::peers);
     doctor.vectors();
@@ -104,7 +106,7 @@ public final class Doctor {
       }
       Path key = files.path(config.getKey());
       if (Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ)) {
-        report("certificates", Grade.WARN, "Any user can read %s. Run chmod 600 on it.", key);
+        report("certificates", Grade.FAIL, "Any user can read %s. Run chmod 600 on it.", key);
       }
     } catch (Refusal | IOException e) {
       report("certificates", Grade.FAIL, "%s Copy this machine's files again.", e.getMessage());
@@ -138,28 +140,24 @@ public final class Doctor {
   }
 
   private void disk() {
-    Path existing = data;
-    while (!Files.exists(existing)) {
-      existing = existing.resolve("..").normalize();
-    }
+    Path existing = nearestExisting(data);
     try {
-      Path probe = Files.createTempFile(existing, ".doctor", "");
-      try {
-        Files.write(probe, new byte[4096], StandardOpenOption.SYNC);
-      } finally {
-        Files.delete(probe);
-      }
+      tryWriting(existing);
       if (existing.equals(data)) {
         var _ = DataFolder.requireCopy(data, config);
       }
       FileStore store = Files.getFileStore(existing);
       double free = (double) store.getUsableSpace() / (1 << 30);
       if (store.type().equals("tmpfs")) {
-        report("disk", Grade.WARN, "%s is in memory, and a restart empties it. Use a disk.", data);
+        report(
+            "disk",
+            config.getListenHost().equals("127.0.0.1") ? Grade.WARN : Grade.FAIL,
+            "%s is in memory, and a restart empties it. Use a disk, unless this is a local trial.",
+            data);
       } else if (store.getUsableSpace() < Math.max(LEAST_FREE_BYTES, store.getTotalSpace() / 20)) {
         report(
             "disk",
-            Grade.WARN,
+            store.getUsableSpace() < LEAST_FREE_BYTES ? Grade.FAIL : Grade.WARN,
             "%s has only %.1f GiB free. Free some, or add machines.",
             data,
             free);
@@ -175,6 +173,33 @@ public final class Doctor {
           "Can't write to %s (%s). Give the process's user a folder there.",
           existing,
           e);
+    }
+  }
+
+  private void traffic(Path file) {
+    Path folder = nearestExisting(file.resolveSibling(""));
+    try {
+      tryWriting(folder);
+    } catch (IOException e) {
+      report(
+          "disk",
+          Grade.FAIL,
+          "Can't record the traffic in %s (%s), so nothing would cross. Change record_traffic.",
+          folder,
+          e);
+    }
+  }
+
+  private static Path nearestExisting(Path folder) {
+    return Files.exists(folder) ? folder : nearestExisting(folder.resolve("..").normalize());
+  }
+
+  private static void tryWriting(Path folder) throws IOException {
+    Path probe = Files.createTempFile(folder, ".doctor", "");
+    try {
+      Files.write(probe, new byte[4096], StandardOpenOption.SYNC);
+    } finally {
+      Files.delete(probe);
     }
   }
 
@@ -246,14 +271,18 @@ public final class Doctor {
             skews.add((System.currentTimeMillis() - theirs) / 1000);
             report("peers", Grade.OK, "%s answers.", member.getName());
           } catch (Unavailable | Refusal e) {
-            unreachable(member.getName(), member.getAddress(), e.getMessage());
+            unreachable(network, member.getName(), member.getAddress(), e.getMessage());
           }
         }
       }
       links.forEach(
           (name, link) -> {
             if (scheduler.await(link.closed(), PATIENCE.minusNanos(scheduler.nanos() - opened))) {
-              unreachable(name, Objects.requireNonNull(coordinators.get(name)), link.closeReason());
+              unreachable(
+                  network,
+                  name,
+                  Objects.requireNonNull(coordinators.get(name)),
+                  link.closeReason());
             } else {
               report("peers", Grade.OK, "%s answers.", name);
             }
@@ -285,11 +314,12 @@ public final class Doctor {
     return addresses;
   }
 
-  private void unreachable(String name, String address, @Nullable String why) {
+  /** Machines start in any order, and a host that refuses the connection is only yet to start. */
+  private void unreachable(Network network, String name, String address, @Nullable String why) {
     report(
         "peers",
-        Grade.WARN,
-        "Can't reach %s at %s: %s. If it runs, check firewalls, the proxy and both certificates.",
+        network.refuses(address) ? Grade.WARN : Grade.FAIL,
+        "Can't reach %s at %s: %s. If it runs, check firewalls, the proxy and both certificates, and that the hub has admitted a new bank.",
         name,
         address,
         String.valueOf(why).replaceFirst("\\.$", ""));

@@ -39,6 +39,19 @@ public record ProcessFiles(Path file, ProcessConfig config) {
     return override == null ? path(config.getData()) : override.toAbsolutePath();
   }
 
+  /** A file inside the config's data folder moves with that to the one in use. */
+  public Optional<Path> trafficRecord(Path data) {
+    Path configured = path(config.getData());
+    return Optional.of(config.getRecordTraffic())
+        .filter(name -> !name.isEmpty())
+        .map(this::path)
+        .map(
+            record ->
+                !config.getData().isEmpty() && record.startsWith(configured)
+                    ? data.resolve(configured.relativize(record))
+                    : record);
+  }
+
   public String metricsHost() {
     return config.getMetricsHost().isEmpty() ? "127.0.0.1" : config.getMetricsHost();
   }

@@ -76,7 +76,7 @@ public final class Setup {
               .computeIfAbsent(
                   entry.getBank(), site -> siteConfig(site, plan, cluster, banks, trial))
               .toBuilder();
-      recordTraffic(plan.recordTraffic(), entry, config);
+      recordTraffic(plan.recordTraffic(), cluster, entry, config);
       writeConfig(entry, config);
     }
     found(own);
@@ -124,7 +124,7 @@ public final class Setup {
                 .setProxy(first.getProxy())
                 .setProxyLogin(first.getProxyLogin());
         Configs.disclosureCap(first).ifPresent(config::setDisclosureCap);
-        recordTraffic(!first.getRecordTraffic().isEmpty(), entry, config);
+        recordTraffic(!first.getRecordTraffic().isEmpty(), cluster, entry, config);
         serveHttps(entry, config);
         Configs.write(layout.config(entry.getName()), config.build());
         keys.issue(entry, Role.GATEWAY, cluster.getLocal());
@@ -188,7 +188,7 @@ public final class Setup {
             } else {
               config.clearCoordinators().addAllCoordinators(peers(cluster, ""));
               plan.disclosureCap().ifPresent(config::setDisclosureCap);
-              recordTraffic(plan.recordTraffic(), entry, config);
+              recordTraffic(plan.recordTraffic(), cluster, entry, config);
             }
           });
     }
@@ -210,7 +210,7 @@ public final class Setup {
           .clearJoiners()
           .addAllJoiners(all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
     }
-    recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
+    recordTraffic(!config.getRecordTraffic().isEmpty(), cluster, entry, config);
     writeConfig(entry, config);
   }
 
@@ -223,9 +223,12 @@ public final class Setup {
   }
 
   private static void recordTraffic(
-      boolean wanted, ProcessEntry entry, ProcessConfig.Builder config) {
+      boolean wanted, ClusterConfig cluster, ProcessEntry entry, ProcessConfig.Builder config) {
     if (wanted && !entry.getBank().isEmpty()) {
-      config.setRecordTraffic("../traffic/" + entry.getName() + ".log");
+      // An installed process can write only to its data folder.
+      config.setRecordTraffic(
+          (cluster.getLocal() ? "../traffic/%s.log" : "../data/%s/traffic.log")
+              .formatted(entry.getName()));
     }
   }
 

@@ -38,6 +38,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,7 @@ final class UploadProcess {
   private UploadProcess() {}
 
   public static void main(String[] args) {
+    Locale.setDefault(Locale.ROOT);
     var process = new UploadProcess();
     var outcomes = new PrintStream(System.out, true, UTF_8);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));

@@ -1,0 +1,74 @@
+package aloof.server.process;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.model.Schema;
+import aloof.proto.ProcessConfig;
+import aloof.server.local.LocalCluster;
+import aloof.server.setup.ConsortiumPlan;
+import aloof.server.setup.FolderPaths;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway's machine, before anything is started. */
+class DoctorTest {
+  private static final String NODE = "bank-01-node-01";
+
+  @TempDir Path dir;
+  private FolderPaths layout;
+  private ProcessConfig config;
+
+  @BeforeEach
+  void setUp() {
+    LocalCluster.create(
+        dir, ConsortiumPlan.local(Schema.numbered(1, false), 1, 1, OptionalLong.empty(), false));
+    layout = new FolderPaths(dir);
+    config = Configs.read(layout.config(NODE), ProcessConfig.getDefaultInstance());
+  }
+
+  private List<String> failedChecks() {
+    return Doctor.examine(layout.config(NODE), null).stream()
+        .filter(finding -> finding.verdict() == Doctor.Grade.FAIL)
+        .map(Doctor.Finding::check)
+        .toList();
+  }
+
+  @Test
+  void peersThatAreYetToStartAreNothingToMend() {
+    assertEquals(List.of(), failedChecks());
+  }
+
+  @Test
+  void aCoordinatorBehindASilentFirewallIs() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var changed = config.toBuilder();
+      changed.getCoordinatorsBuilder(0).setAddress("127.0.0.1:" + silent.getLocalPort());
+      Configs.write(layout.config(NODE), changed.build());
+      assertEquals(List.of("peers"), failedChecks());
+    }
+  }
+
+  @Test
+  void soIsAKeyThatAnyoneCanRead() throws IOException {
+    Files.setPosixFilePermissions(
+        layout.config(NODE).resolveSibling(config.getKey()),
+        PosixFilePermissions.fromString("rw-r--r--"));
+    assertEquals(List.of("certificates"), failedChecks());
+  }
+
+  @Test
+  void soIsATrafficRecordThatCantBeWritten() {
+    String underAFile = config.getKey() + "/traffic.log";
+    Configs.write(layout.config(NODE), config.toBuilder().setRecordTraffic(underAFile).build());
+    assertEquals(List.of("disk"), failedChecks());
+  }
+}
