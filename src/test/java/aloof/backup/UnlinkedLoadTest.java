@@ -83,12 +83,20 @@ class UnlinkedLoadTest {
       assertEquals(
           0, cluster.run("counts", "--bank", BANK, "--json").ok().json().get("records").intValue());
       Aloof.run(load).ok();
+      // An earlier release's folder has these files, and doesn't say whether it has loaded.
+      Path issued = cluster.issueKey(BANK, "loader", "old", dir.resolve("issued"));
+      Path old = Files.createDirectory(dir.resolve("old"));
+      for (String name : List.of("keys", "config", "cluster.conf")) {
+        Files.move(issued.resolve(name), old.resolve(name));
+      }
 
       cluster.kill(COORDINATORS);
       cluster.wipe("bank-01-node-01");
       cluster.local().start("bank-01-node-01");
       cluster.run("ingest", "--bank", BANK, "--before-joining", rows).ok();
       cluster.run("token", "resume", "--bank", BANK).ok();
+      assertTrue(Aloof.run(asBefore).exits(1).err().contains("has been a member"));
+      asBefore[2] = old;
       assertTrue(Aloof.run(asBefore).exits(1).err().contains("has been a member"));
     }
   }

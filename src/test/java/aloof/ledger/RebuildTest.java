@@ -1,5 +1,7 @@
 package aloof.ledger;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -125,5 +127,24 @@ class RebuildTest {
     var forged = copy(2.5);
     forged.getListsBuilder(0).setPacked(copy(3).getLists(0).getPacked());
     refused("doesn't match its digest", () -> add("b", forged));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedAdmissionBringsNoRemovedBankBack(boolean beforeFormatSix) {
+    TestLedger lost = new TestLedger();
+    lost.admit("west");
+    lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2)));
+    lost.change(ChangeSettings.newBuilder().setRemove("west"));
+    lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2)));
+    var page = lost.history.page("a", 0, Long.MAX_VALUE).toBuilder();
+    if (beforeFormatSix) {
+      page.getStatusBuilder().clearMembers();
+    }
+    add("a", page);
+    TestLedger emptied = new TestLedger();
+    emptied.admit("west");
+    refused(
+        "west was removed", () -> finish(Stored.parse(LedgerState.parser(), emptied.ledger.save())));
   }
 }

@@ -1,5 +1,10 @@
 package aloof.sim;
 
+import java.util.List;
+import java.util.Optional;
+import aloof.proto.RunRecord;
+import aloof.model.RecordId;
+import aloof.model.Schema;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -125,5 +130,40 @@ class RestoredLedgerTest {
 
   private boolean isBehind() {
     return line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind(bank.name);
+  }
+
+  @Test
+  void aBankKeepsASnapshotThatTheBackupLacksUntilALaterOneIsRetired() {
+    line.list();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    Schema later = Schema.numbered(39, false);
+    line.perform(() -> new SchemaChanges(line.world, line.trial.analyst).putInForce(later));
+    line.sim.runFor(Duration.ofMinutes(1));
+    long forgotten = snapshotOfAList();
+    restore(backup);
+    change(ChangeSettings.newBuilder().setResume(true));
+    bank.hosts.forEach(Host::kill);
+    Disasters.started(bank);
+    line.sim.runFor(Duration.ofMinutes(1));
+
+    var question = Question.newBuilder().setSnapshot(forgotten).setNeighbors(5).build();
+    Optional<Integer> explained =
+        line.obtain(
+            () ->
+                line.trial.analyst.atAGateway(
+                    bank, gateway -> gateway.explain(question, List.of(RecordId.of(0))).size()));
+    assertEquals(Optional.of(1), explained);
+    bank.gateways.values().forEach(each -> assertEquals(later, each.schemas().of(forgotten)));
+
+    long next = snapshotOfAList();
+    line.perform(() -> line.trial.analyst.client().retire(next));
+    line.sim.runFor(Duration.ofSeconds(10));
+    bank.gateways.values().forEach(each -> assertTrue(each.history().isGone(forgotten)));
+  }
+
+  private long snapshotOfAList() {
+    RunRecord run = line.start(Analyst.LONG_DEADLINE);
+    line.list(run);
+    return run.getQuestion().getSnapshot();
   }
 }

@@ -363,6 +363,11 @@ final class World {
           process, as(Caller.ownBackup(name), process), memberAddresses(), method, request);
     }
 
+    <Q extends Message, R extends Message> R askAsAuditor(
+        SimProcess process, Method<Q, R> method, Q request) {
+      return askInTurn(process, as(Role.AUDITOR, process), memberAddresses(), method, request);
+    }
+
     void confirmRevocations(SimProcess process, NewRevocations made) {
       new LoadConfirmer(as(Role.BACKUP, process), this::memberAddresses, process, false)
           .confirmRevocations(made, "");

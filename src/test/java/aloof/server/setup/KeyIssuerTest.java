@@ -1,5 +1,6 @@
 package aloof.server.setup;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -106,7 +107,18 @@ class KeyIssuerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"aloof-backup", "aloof-revoke", "north-auditor", "north-client"})
+  @CsvSource({
+    "BACKUP, aloof-backup",
+    "CLIENT, aloof-revoke",
+    "CLIENT, north-auditor",
+    "BACKUP, north-auditor"
+  })
+  void aKeyThatAnEarlierReleaseGaveOutIsNotTheFoldersOwn(Role role, String name) {
+    assertTrue(new Caller(role, BANK, name).isGivenOut());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aloof:backup", "aloof:revoke", "north-auditor", "north-client"})
   void noKeyIsGivenOutUnderANameOfTheFoldersOwn(String name) throws IOException {
     // Only a trial's folder has this one.
     Files.deleteIfExists(layout().auditor(BANK).key());
