@@ -1,5 +1,7 @@
 package aloof.coordinator;
 
+import aloof.rpc.Pem;
+import aloof.proto.SignedNote;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -81,9 +83,13 @@ class CoordinatorTest {
     final HeldLink<ToBank> link;
     final Consumer<FromBank> inbound;
 
-    Played(String bank, UnaryOperator<LinkHello.Builder> change) {
+    Played(String bank, UnaryOperator<LinkHello.Builder> change, SignedNote... own) {
       link = new HeldLink<>(new Caller(Role.GATEWAY, bank, bank + "-node"));
       inbound = coordinator.accept(link);
+      for (SignedNote note : own) {
+        inbound.accept(
+            FromBank.newBuilder().setTrust(SignedNotes.newBuilder().addNotes(note)).build());
+      }
       var hello = LinkHello.newBuilder().setVersion(Dialer.VERSION).setSchema(SCHEMA.toMessage());
       inbound.accept(FromBank.newBuilder().setHello(change.apply(hello.setTerm(5))).build());
       sim.runFor(Duration.ofSeconds(1));
@@ -188,6 +194,51 @@ class CoordinatorTest {
     sim.runFor(Duration.ofSeconds(1));
     assertTrue(bank.refusal().contains("another ledger"));
     assertEquals(List.of(note), trust.notes());
+  }
+
+  @Test
+  void aCopyThatWaitsBringsItsRevocationsOnlyToALedgerThatHasLostThem() {
+    var note = Authority.create("a").sign(TrustNote.newBuilder().setShared(true).build());
+    Ledger ledger = coordinator.ledger();
+    long id = ledger.history().ledgerId();
+    UnaryOperator<LinkHello.Builder> moved =
+        hello -> hello.setLedgerId(id).setCopy(7).setIncarnation(7).setWasLinked(true);
+    var _ = new Played("a", moved, note);
+    assertEquals(List.of(), trust.notes());
+
+    sim.runFor(Duration.ofSeconds(30));
+    ledger.restore(ledger.merge(ledger.save()));
+    log.leads = false;
+    sim.runFor(Duration.ofSeconds(1));
+    log.leads = true;
+    sim.runFor(Duration.ofSeconds(5));
+    var _ = new Played("a", hello -> moved.apply(hello).setWasLinked(false), note);
+    assertEquals(List.of(), trust.notes());
+    var _ = new Played("a", moved, note);
+    assertEquals(List.of(note), trust.notes());
+  }
+
+  @Test
+  void onlyTheHubsOwnFolderGivesABankAnotherAuthority() {
+    var own =
+        new ConsortiumClient(
+            network.attach(client, "folder", Caller.ownClient("")), List.of("coordinator:1"), client);
+    AdmitBank.Builder first = withNewAuthority("c");
+    operator.change(ChangeSettings.newBuilder().setAdmit(first).build());
+    operator.change(ChangeSettings.newBuilder().setRemove("c").build());
+    for (boolean replace : List.of(false, true)) {
+      var swap = ChangeSettings.newBuilder().setAdmit(withNewAuthority("c").setReplace(replace));
+      assertThrows(Refusal.class, () -> operator.change(swap.build()));
+    }
+    operator.change(ChangeSettings.newBuilder().setAdmit(first).build());
+    own.change(
+        ChangeSettings.newBuilder().setAdmit(withNewAuthority("c").setReplace(true)).build());
+  }
+
+  private static AdmitBank.Builder withNewAuthority(String bank) {
+    return AdmitBank.newBuilder()
+        .setName(bank)
+        .setAuthority(Pem.of(Authority.create(bank).own().chain()));
   }
 
   @Test

@@ -204,6 +204,19 @@ class GatewayTest {
   }
 
   @Test
+  void offersItsOwnRevocationsBeforeEachHello() {
+    var notes =
+        SignedNotes.newBuilder()
+            .addNotes(Authority.create("a").sign(TrustNote.newBuilder().setShared(true).build()))
+            .build();
+    leader.receiver.accept(ToBank.newBuilder().setTrust(notes).build());
+    sim.runFor(Duration.ofSeconds(1));
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(1));
+    assertEquals(notes, dials.get("c1").link.take(sim, _ -> true).getTrust());
+  }
+
+  @Test
   void aRestoreShutsTheGateUntilALedgerHasNoDoubtOfIt() {
     assertTrue(sim.runUntil(gateway.tokens()::isOpen, Duration.ofSeconds(5)));
     log.lastRestore = 5;

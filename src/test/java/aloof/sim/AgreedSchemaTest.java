@@ -35,8 +35,7 @@ class AgreedSchemaTest {
     line.list();
     SimRaft.Saved backup = line.world.ledger.backUp();
     putInForce(2, SECOND, all);
-    line.world.ledger.restore(backup);
-    line.sim.runFor(Duration.ofMinutes(1));
+    new LostHub(line.trial, new Disasters(line.trial, bank)).loseAndRestore(backup);
     change(ChangeSettings.newBuilder().setResume(true));
     assertEquals(SECOND, ofLoads());
 

@@ -130,6 +130,14 @@ final class LostHub {
     world.coordinators.forEach(Host::start);
   }
 
+  /** Steps 1 and 2 of "Restoring the ledger". */
+  void loseAndRestore(SimRaft.Saved backup) {
+    emptyCoordinators();
+    sim.runFor(Duration.ofSeconds(10));
+    install(backup);
+    sim.runFor(LINK_TIME);
+  }
+
   SimRaft.Saved readCopies() {
     SimProcess process = sim.process("restore");
     MemoryFiles files = new MemoryFiles();

@@ -1,5 +1,8 @@
 package aloof.sim;
 
+import aloof.testing.KnownBug;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import aloof.model.Unavailable;
 import java.util.List;
 import java.util.Optional;
 import aloof.proto.RunRecord;
@@ -140,7 +143,7 @@ class RestoredLedgerTest {
     line.perform(() -> new SchemaChanges(line.world, line.trial.analyst).putInForce(later));
     line.sim.runFor(Duration.ofMinutes(1));
     long forgotten = snapshotOfAList();
-    restore(backup);
+    new LostHub(line.trial, disasters).loseAndRestore(backup);
     change(ChangeSettings.newBuilder().setResume(true));
     bank.hosts.forEach(Host::kill);
     Disasters.started(bank);
@@ -165,5 +168,52 @@ class RestoredLedgerTest {
     RunRecord run = line.start(Analyst.LONG_DEADLINE);
     line.list(run);
     return run.getQuestion().getSnapshot();
+  }
+
+  @Test
+  void aSnapshotOfTheEmptiedCoordinatorsLocksNoBankOut() {
+    meetEmptiedCoordinators(
+        () -> line.trial.analyst.client().snapshot("meanwhile", Duration.ofMinutes(1)));
+  }
+
+  @Test
+  @KnownBug("run-at-emptied-hub-locks-bank-out")
+  void aRunOfTheEmptiedCoordinatorsLocksNoBankOut() {
+    var question = Question.newBuilder().setTop(1).setNeighbors(1).build();
+    meetEmptiedCoordinators(() -> line.trial.analyst.client().run(question, Duration.ofMinutes(1)));
+  }
+
+  private void meetEmptiedCoordinators(Runnable meanwhile) {
+    var _ = disasters.takeImage();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    var hub = new LostHub(line.trial, disasters);
+    hub.emptyCoordinators();
+    disasters.putBack(SiteImage.EMPTY, false);
+    assertEquals("", disasters.confirm(bank, storeOutlier(), false));
+    line.world.sites.stream()
+        .skip(1)
+        .forEach(other -> change(ChangeSettings.newBuilder().setRemove(other.name)));
+    line.perform(meanwhile);
+    line.sim.runFor(Duration.ofSeconds(10));
+    line.trial.referee.disregard(line.world.histories.get(line.world.coordinators.getFirst().name));
+
+    hub.loseAndRestore(backup);
+    assertTrue(isBehind());
+    acceptLoss();
+    assertTrue(line.list().startsWith("101:"));
+  }
+
+  @Test
+  void aRunThatTheRestoreForgetsCanBeAskedAgain() {
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    disasters.cutOff(bank);
+    RunRecord run = line.start(Analyst.LONG_DEADLINE);
+    new LostHub(line.trial, disasters).loseAndRestore(backup);
+    Unavailable lost =
+        line.obtain(
+            () ->
+                assertThrows(
+                    Unavailable.class, () -> line.trial.analyst.client().await(run, _ -> {})));
+    assertTrue(lost.getMessage().contains("Ask again"), lost::getMessage);
   }
 }
