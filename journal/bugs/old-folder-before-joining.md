@@ -1,17 +1,13 @@
 # An old folder may still load before joining
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: loss (chase-before-joining-load-is-lost stays open for a folder from 0.5.0). Rare: the bank is emptied and unlinked at the folder's first load after the upgrade.
+**Showed as** a load that was acknowledged by a member's emptied machines, and lost in their restore. The job had always given `--before-joining`, from a folder of 0.5.0.
 
-Steps: have loads confirmed under 0.5.0 (ALOOF_OLD), and back up. Upgrade, and start the node empty while the hub is down. `ingest --before-joining`. Restore the bank, take over, and run.
+**Cause.** The folder was marked once it had had a load confirmed, so one that could not have been marked passed for new.
 
-Expected: nothing is stored.
+**Fix.** The mark is turned round. A bank's first setup writes `BANK.unjoined`, a key's new folder inherits it, and the first confirmed load removes it. A folder without it, or a read-only one, counts as a member's.
 
-Got: exit 0 with a usual receipt. The take-over says `linked`, and a list commits over 100 of 101 records, without the top outlier.
+**Test.** `UnlinkedLoadTest.aBankThatHasMetNoLedgerLoadsOnTheWordOfALoaderThatHasMetNone` has a folder with only the files of an earlier release. It failed first.
 
-Cause: cli/common/ConfirmOption.java:22 asks only for `joined/BANK`, which 0.5.0 never wrote and the upgrade doesn't make. By reading, a read-only folder never gets it either.
-
-The control has one load confirmed after the upgrade.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Cost.** A bank that an earlier release set up, and that has yet to join, loads only once it is linked.

@@ -1,17 +1,13 @@
 # An old key keeps the folder's rights
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: security (api-backup-key-revokes-any-token stays open for a key from 0.5.0). Rare: that key was named aloof-backup, which 0.5.0 allowed.
+**Showed as** a backup key that revoked a token. Release 0.5.0 had given it out under the name `aloof-backup`.
 
-Steps: with 0.5.0 (ALOOF_OLD), `setup key --role backup --name aloof-backup`. Upgrade. `token resume --cluster job --revoke Eve`.
+**Cause.** The folder's keys were told by names that earlier releases gave to anyone, and in any role.
 
-Expected: a refusal. An upgrade step that replaces such keys would also do, and this check would then have to follow it.
+**Fix.** The keys that a folder makes for one command are now `aloof:backup` and `aloof:revoke`, and no release has given out a name with a colon. The role must match too.
 
-Got: exit 0, and the token gets 401.
+**Test.** `KeyIssuerTest.aKeyThatAnEarlierReleaseGaveOutIsNotTheFoldersOwn`. All four cases failed first.
 
-Cause: rpc/Caller.java:35 tells the folder's keys by name, and only new keys are refused those names. The changelog says nothing of it.
-
-The control names the key nightly-backup.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Left.** An auditor's key that was given out as `BANK-auditor` is the same as a trial's stored one. It has an auditor's rights, but also reads the bank's own lists, and doesn't wait with the given-out keys after a restart. The changelog says to replace it.

@@ -16,7 +16,7 @@ record BeforeJoining(String bank, ReplicatedLog log, History history, Uplink upl
   /**
    * Why the word can't be taken yet, or the empty string.
    *
-   * @param wasMember whether the loader's folder has had a load confirmed
+   * @param wasMember whether the loader's folder may have had a load confirmed
    */
   String obstacle(BoolValue wasMember) {
     if (log.leaderTerm() == 0) {
@@ -27,7 +27,8 @@ record BeforeJoining(String bank, ReplicatedLog log, History history, Uplink upl
     }
     return uplink.hasLeft() || (history.ledgerId() == 0 && !wasMember.getValue())
         ? ""
-        : bank + " has been a member, and has not heard that it has left.";
+        : bank
+            + " has been a member, and has not heard that it has left. A folder that is read-only or from before release 0.6.0 counts as a member's, so load from it once the bank is linked.";
   }
 
   /** A bank that is removed keeps its link until its runs have ended. */

@@ -16,8 +16,12 @@ public record Subject(String name, String role, String bank) {
   static final String HTTPS = "HTTPS";
 
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+
+  /** Of a key that a site's folder makes for one command. See {@link Caller}. */
+  private static final String PASSING_NAME = "aloof:[a-z]+";
+
   private static final Pattern FORM =
-      Pattern.compile("CN=(%s),OU=([A-Z]+)(?:,O=(%s))?".formatted(NAME, NAME));
+      Pattern.compile("CN=(%s|%s),OU=([A-Z]+)(?:,O=(%s))?".formatted(NAME, PASSING_NAME, NAME));
 
   /** Refuses a name for a bank or a member that would be unsafe in a subject or a file name. */
   public static String checkName(String name) {
@@ -48,7 +52,11 @@ public record Subject(String name, String role, String bank) {
 
   X500Principal principal() {
     return new X500Principal(
-        "CN=" + checkName(name) + ",OU=" + role + (bank.isEmpty() ? "" : ",O=" + checkName(bank)));
+        "CN="
+            + (name.matches(PASSING_NAME) ? name : checkName(name))
+            + ",OU="
+            + role
+            + (bank.isEmpty() ? "" : ",O=" + checkName(bank)));
   }
 
   /** Whom this names. A bank can't name a coordinator, nor the consortium a bank's node. */

@@ -3,9 +3,7 @@ package aloof.cli.common;
 import aloof.gateway.LoadConfirmer;
 import aloof.proto.LoadReceipt;
 import aloof.server.setup.ClusterFolder;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import aloof.server.setup.FolderPaths;
 import picocli.CommandLine.Option;
 
 /** How a command that changes a bank's records gets its acknowledgement. */
@@ -19,24 +17,15 @@ public final class ConfirmOption {
   /** Comes before anything is stored. */
   public void check(ClusterFolder folder, String bank) {
     if (beforeJoining) {
-      confirmer(folder, bank).requireOutsider(Files.exists(membersMark(folder, bank)));
+      confirmer(folder, bank).requireOutsider(!new FolderPaths(folder.dir()).isUnjoined(bank));
     }
   }
 
   public void confirm(ClusterFolder folder, String bank, LoadReceipt stored) {
     confirmer(folder, bank).confirm(stored.getKey(), stored.getPosition());
     if (!beforeJoining) {
-      try {
-        Files.createDirectories(membersMark(folder, bank));
-      } catch (IOException _) {
-        // A loader's folder may be read-only, and the load is acknowledged all the same.
-      }
+      new FolderPaths(folder.dir()).markJoined(bank);
     }
-  }
-
-  /** Outlasts the bank's machines, which can't tell that they were a member's once emptied. */
-  private static Path membersMark(ClusterFolder folder, String bank) {
-    return folder.dir().resolve("joined").resolve(bank);
   }
 
   public LoadConfirmer confirmer(ClusterFolder folder, String bank) {

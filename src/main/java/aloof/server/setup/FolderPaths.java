@@ -3,6 +3,7 @@ package aloof.server.setup;
 import aloof.proto.SignedNote;
 import aloof.rpc.Caller;
 import aloof.rpc.Trust;
+import aloof.server.process.Configs;
 import aloof.server.process.TrustKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -152,7 +153,33 @@ public record FolderPaths(Path dir) {
   }
 
   void forgetFirstCopy(String site) {
+    if (!site.isEmpty() && Files.exists(firstCopy(site))) {
+      markUnjoined(site);
+    }
     delete(firstCopy(site));
+  }
+
+  /**
+   * Exists from a bank's first setup until a load from this folder is confirmed. It outlasts the
+   * bank's machines, which can't tell that they were a member's once emptied.
+   */
+  private Path unjoined(String bank) {
+    return dir.resolve(bank + ".unjoined");
+  }
+
+  void markUnjoined(String bank) {
+    Configs.writeText(unjoined(bank), "The first confirmed load from this folder uses this up.\n");
+  }
+
+  /** A read-only folder can't tell, since it would have kept the mark. */
+  public boolean isUnjoined(String bank) {
+    return Files.exists(unjoined(bank)) && Files.isWritable(dir);
+  }
+
+  public void markJoined(String bank) {
+    if (isUnjoined(bank)) {
+      delete(unjoined(bank));
+    }
   }
 
   /** What the authority has revoked from this folder. */

@@ -155,10 +155,11 @@ public final class KeyIssuer {
     if (folder.authority(holder.bank()).exist()) {
       throw new Refusal("A key gets a folder of its own, and " + out + " is a site's.");
     }
-    if (!holder.isGivenOut()) {
+    if (holder.hasReservedName()) {
       throw new Refusal(
           "The name '%s' is taken by a key of the site's own folder.".formatted(holder.name()));
     }
+    var _ = Subject.checkName(holder.name());
     // Logs and revocations go by names, so two holders must not share one.
     Path record = layout.issued(holder.bank()).resolve(holder.name() + ".crt");
     X509Certificate namesake =
@@ -171,6 +172,9 @@ public final class KeyIssuer {
     Configs.writeText(record, Pem.of(issued.chain()));
     write(folder.keyOf(holder), issued);
     Configs.writeText(folder.authorities(), Pem.of(Pem.readCertificates(layout.authorities())));
+    if (!Files.exists(folder.cluster()) && layout.isUnjoined(holder.bank())) {
+      folder.markUnjoined(holder.bank());
+    }
     folder.forgetSeating(holder.bank());
     folder.keepHeard(holder.bank(), layout.notes(holder.bank()));
     Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
