@@ -1,17 +1,13 @@
 # A rebuild readmits a removed bank
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: promise (a removed bank is a member again, and takes part in runs). It takes a slip in step 2 of "A lost hub".
+**Showed as** a list with the records of a bank that had been removed. The operator had repeated its `--add` at the emptied hub, and missed the `--remove`.
 
-Steps: add west, remove west, and run. Lose the hub. Repeat the `--add` and miss the `--remove`. Rebuild, resume, and run.
+**Cause.** The operator's admission overruled the banks' copies.
 
-Expected: a refusal or a warning that names west. North's copy shows that west was a member and has left.
+**Fix.** It counts only for a bank of which the copies show nothing. One that they show as a former member stops the rebuild.
 
-Got: exit 0 with only the usual list of members. West links, and a list commits with its records.
+**Test.** `RebuildTest.aRepeatedAdmissionBringsNoRemovedBankBack`, with and without the members in the status. Both failed first.
 
-Cause: ledger/Rebuild.java:147 skips the comparison for any bank with `by_operator`. By reading, a missed second `--add` drops a member as silently.
-
-The control repeats the removal too.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Left.** A missed second `--add` can't be told from the removal of a bank that the operator won't wait for. The rebuild prints its members.

@@ -139,12 +139,21 @@ public final class Rebuild {
 
   /**
    * The members are those of the emptied coordinators. Their configs may lack a bank or still name
-   * one that was removed, so they must agree with the history, unless the operator has spoken.
+   * one that was removed, and the operator may have missed a change. So they must agree with the
+   * history. The operator's word counts only for a bank of which that shows nothing.
    */
   private List<BankRecord> members(List<BankRecord> known) {
     Set<String> last = lastMembers();
     for (BankRecord bank : known) {
-      if (!last.remove(bank.getName()) && !bank.getLeft() && !bank.getByOperator()) {
+      if (last.remove(bank.getName()) || bank.getLeft()) {
+        continue;
+      }
+      if (bank.getByOperator() && hasBeenMember(bank.getName())) {
+        throw new Refusal(
+            "%1$s was removed from the lost ledger. Run aloof banks --remove %1$s, and repeat this. It can be added again afterwards."
+                .formatted(bank.getName()));
+      }
+      if (!bank.getByOperator()) {
         throw new Refusal(
             "The coordinators' configs name %s, which the banks don't know as a member. Run aloof banks with --remove for it, or with --add if it is one, and repeat this."
                 .formatted(bank.getName()));
@@ -158,6 +167,12 @@ public final class Rebuild {
     return known.stream()
         .map(bank -> bank.toBuilder().setProgress(progress(bank.getName())).build())
         .toList();
+  }
+
+  /** Only members get history. But an earlier release named none that no snapshot holds. */
+  private boolean hasBeenMember(String bank) {
+    return (status.getMembersCount() > 0 && hellos.containsKey(bank))
+        || snapshots.values().stream().anyMatch(cut -> cut.getBanksList().contains(bank));
   }
 
   /** Before format 6, only snapshots named them. */
