@@ -8,6 +8,7 @@ import aloof.model.Schema;
 import aloof.proto.BackupManifest;
 import aloof.proto.ChangeSettings;
 import aloof.proto.TakeOver;
+import aloof.raft.ratis.BackupService;
 import aloof.server.local.LocalCluster;
 import aloof.server.monitoring.Readiness;
 import aloof.server.setup.ClusterFolder;
@@ -48,12 +49,14 @@ public final class Drill {
       throw new Refusal(from + " holds a backup of the ledger, and a drill takes a bank's.");
     }
     // Revocations go by names, which the drill's machines share with production's. And
-    // production may have revoked any of the tokens since.
+    // production may have revoked any of the tokens since. With the stamps, a backup of the drill
+    // would pass for this one's successor, and replace it.
     state =
         SiteState.of(
             SiteState.parse(backup.file(manifest.getState())).snapshot().toBuilder()
                 .removeMachines(TrustLog.NAME)
                 .removeMachines(Accounts.NAME)
+                .removeMachines(BackupService.STAMPS)
                 .removeMachines(CoordinatorAddresses.NAME)
                 .build());
   }

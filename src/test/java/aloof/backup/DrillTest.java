@@ -96,7 +96,8 @@ class DrillTest {
       ofDrill.as(leaver.token()).get("/v1/runs").is(401);
       drill.run("cap", "--bank", BANK, 77).ok();
       deleteWith(folder).ok();
-      assertTrue(drill.run("backup", "--bank", BANK, "--to", backup).exits(2).err().contains("left"));
+      assertTrue(
+          drill.run("backup", "--bank", BANK, "--to", backup).exits(2).err().contains("left"));
       String said = drill.run("revoke", "--bank", BANK, "--name", NODE).exits(1).err();
       assertTrue(said.contains("revoked at this bank, but no gateway is left"), said);
       assertTrue(Aloof.run("drill", folder, "--from", backup).exits(2).err().contains("exists"));
