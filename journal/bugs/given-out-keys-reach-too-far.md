@@ -1,17 +1,13 @@
 # Given-out keys reach further than the manual says
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: roles reach too far, as in chase-loader-key-reads-own-list. Plain use. roles.txt admits both calls, so the manual may be what is wrong.
+**Showed as** an auditor's key that read the bank's own list, and an operator's key that gave a bank an authority of its holder's making.
 
-Steps: `results --run 1 --bank north` with a given-out auditor's key. `banks --add other.crt --replace` with a given-out operator's key, and an authority that its holder has just made.
+**Cause.** Both calls asked only for the role. The manual was then widened to match, which mended nothing.
 
-Expected: refusals. api.md gives lists only to analysts' tokens.
+**Fix.** Only the bank's own folder reads its lists by command, and only the consortium's own folder gives `--replace`. A bank that has left needs `--replace` for another authority too, or its removal would be a way around.
 
-Got: exit 0 twice. The auditor reads the bank's own list, and the operator's key replaces north's authority, which puts north AWAY.
+**Test.** `CoordinatorTest.onlyTheHubsOwnFolderGivesABankAnotherAuthority`, which failed first, and the line of `gateway.OwnList` in `RolesTest`.
 
-Cause: gateway/OwnListStore.java:46 has `ownOnly` only for CLIENT, and consortium.Desk admits any operator's key to changes of members.
-
-The control only reads the policy with the auditor's key.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Cost.** An auditor needs an analyst's token to read a list.

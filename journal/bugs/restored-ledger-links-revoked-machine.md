@@ -1,17 +1,13 @@
 # A restored ledger links a revoked machine
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: security (a revoked machine links as the bank, and a revoked loader's key gets a load acknowledged). The kind of runbooks-ledger-restore-revives-operator-key. Rare: a take-over and a revocation since the ledger's backup, and the old machine still runs.
+**Showed as** a revoked machine that linked as its bank, and had a revoked key's load acknowledged. The ledger's backup was from before the bank's move and the revocation, so the true bank had to wait.
 
-Steps: back up the ledger. Move north with new keys, take over, and revoke the old machine's certificate and its loader's key (both confirmed). Restore the ledger. The true north runs and dials throughout. Over ten seconds later, before step 3, the old machine dials.
+**Cause.** A bank sent its own revocations only once it was linked, since a drill with its authority must not revoke production's keys.
 
-Expected: it is refused, since north holds the signed revocation.
+**Fix.** It offers them before each hello. The leader takes them from a copy that was linked before the ledger's loss and not since, and from no other that is turned away.
 
-Got: it links (BEHIND, so no list commits), and the revoked key's load exits with 0. Step 3, `banks --take-over north`, is then refused, with the advice to copy from the revoked machine, or to use `--give-up`.
+**Test.** `CoordinatorTest.aCopyThatWaitsBringsItsRevocationsOnlyToALedgerThatHasLostThem` and `GatewayTest.offersItsOwnRevocationsBeforeEachHello`, which failed first.
 
-Cause: gateway/Uplink.java:582 sends only the consortium's notes with a hello. A bank sends its own only after a welcome, which a waiting copy never gets.
-
-The control backs the ledger up after the revocation.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Cost.** One more message for each dial. A clone of a bank's folders from before the loss counts as such a copy. The revoked machine can still link until the true bank has dialed.

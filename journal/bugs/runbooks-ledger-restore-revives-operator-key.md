@@ -13,4 +13,4 @@
 **Cost** One more message for each dial, once the consortium has revoked something.
 
 **What is left** The key works until the first bank dials, or a command comes from the consortium's own folder. Having operators' keys wait for that would stop the runbook when the banks are lost too.
-A bank that is turned away still doesn't send its own notes, since a copy with production's keys could then revoke production's machines. So, by reading, a ledger that is restored from before both a take-over and a revocation links the revoked machine until the take-over is repeated.
+For a bank's own revocations, see restored-ledger-links-revoked-machine.md.

@@ -1,6 +1,5 @@
 package aloof.coordinator;
 
-import aloof.gateway.ConsortiumClient;
 import aloof.ledger.Ledger;
 import aloof.link.TrustExchange;
 import aloof.link.TrustLog;
@@ -83,7 +82,6 @@ public final class Coordinator {
     dials = new DialWatch(config.members(), log, network, endpoint, scheduler);
     strangers = new Strangers(scheduler);
     endpoint.serve(Strangers.READ_COPY, (_, query) -> readCopy(query));
-    endpoint.serve(ConsortiumClient.LEADER, (_, request) -> answer(request));
     new OperatorRelay(config.members(), log, network, scheduler).serve(endpoint, this::answer);
   }
 

@@ -11,12 +11,14 @@ import aloof.proto.LedgerCommand;
 import aloof.proto.LinkHello;
 import aloof.proto.SchemaVersion;
 import aloof.proto.Seating;
+import aloof.proto.SignedNote;
 import aloof.proto.ToBank;
 import aloof.rpc.Dialer;
 import aloof.rpc.Link;
 import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ final class InboundLink implements Consumer<FromBank> {
   private final Scheduler scheduler;
   private volatile BankSession.@Nullable Session judged;
   private volatile @Nullable Admitted admitted;
+  private volatile boolean greeted;
+
+  /** The bank's own revocations, which come before its hello. */
+  private volatile List<SignedNote> offered = List.of();
 
   InboundLink(
       Link<ToBank> link, Coordinator coordinator, TrustExchange revocations, Scheduler scheduler) {
@@ -53,12 +59,15 @@ final class InboundLink implements Consumer<FromBank> {
   @Override
   public void accept(FromBank message) {
     Admitted to = admitted;
-    if (message.hasTrust() && message.getCall() == 0) {
+    if (message.hasTrust() && !greeted) {
+      offered = message.getTrust().getNotesList();
+    } else if (message.hasTrust() && message.getCall() == 0) {
       // Notes prove themselves, so they count also from a bank that is not admitted.
       revocations.receive(message.getTrust());
     } else if (to == null) {
       BankSession.Session asked = judged;
       if (message.hasHello()) {
+        greeted = true;
         scheduler.start("admit " + bank, () -> admit(message));
       } else if (asked != null) {
         asked.calls.answer(message.getCall(), message);
@@ -118,6 +127,9 @@ final class InboundLink implements Consumer<FromBank> {
   private void admit(FromBank message, Leader leader) {
     LinkHello hello = message.getHello();
     BankSession line = check(hello, leader);
+    if (hasOutlivedItsLedger(hello, leader.lead)) {
+      revocations.trust().add(offered);
+    }
     if (isStranger(hello, leader.lead)) {
       refuseStranger(hello, leader.lead);
       return;
@@ -160,6 +172,19 @@ final class InboundLink implements Consumer<FromBank> {
     } else {
       revocations.send("", notes -> link.send(ToBank.newBuilder().setTrust(notes).build()));
     }
+  }
+
+  /**
+   * Whether this copy was linked to the lost ledger, and never to this one. Its revocations count
+   * even if it must wait, or a machine that it has revoked could link in its place. Those of any
+   * other copy count only from its link on, since a drill may have the bank's authority.
+   */
+  private static boolean hasOutlivedItsLedger(LinkHello hello, LeaderTerm lead) {
+    return hello.getWasLinked()
+        && !hello.getShutOut()
+        && (isStranger(hello, lead)
+            ? !lead.history.hasCutSnapshot()
+            : hello.getRevision() < Schemas.era(lead.history.status()));
   }
 
   private static boolean isStranger(LinkHello hello, LeaderTerm lead) {

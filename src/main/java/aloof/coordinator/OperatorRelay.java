@@ -1,10 +1,12 @@
 package aloof.coordinator;
 
 import aloof.gateway.ConsortiumClient;
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.raft.ReplicatedLog;
+import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
@@ -18,7 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Passes a request on for an operator whose machine can't reach the leading coordinator. */
+/** Takes operators' requests, and passes them on for one who can't reach the leader. */
 record OperatorRelay(
     Supplier<List<String>> members, ReplicatedLog log, Network network, Scheduler scheduler) {
   private static final Method<LeaderRequest, LeaderReply> PASSED_ON =
@@ -37,13 +39,23 @@ record OperatorRelay(
    * @param desk this coordinator's own answer
    */
   void serve(Endpoint endpoint, Function<LeaderRequest, LeaderReply> desk) {
+    endpoint.serve(
+        ConsortiumClient.LEADER, (caller, request) -> desk.apply(permitted(caller, request)));
     endpoint.serve(PASSED_ON, (_, request) -> desk.apply(request));
     endpoint.serve(
         ConsortiumClient.ANY,
-        (_, request) -> {
-          LeaderReply own = desk.apply(request);
+        (caller, request) -> {
+          LeaderReply own = desk.apply(permitted(caller, request));
           return own.getNotLeading() ? passOn(request).orElse(own) : own;
         });
+  }
+
+  /** Whoever gives a bank another authority can speak for it. */
+  private static LeaderRequest permitted(Caller caller, LeaderRequest request) {
+    if (caller.isGivenOut() && request.getSettings().getAdmit().getReplace()) {
+      throw new Refusal("Only the consortium's own folder may replace a bank's authority.");
+    }
+    return request;
   }
 
   /** Ends as soon as this member no longer follows that leader, since it may be the next. */

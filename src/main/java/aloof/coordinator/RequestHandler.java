@@ -73,7 +73,7 @@ final class RequestHandler {
           lead.history
               .group(known(lead.write(command.setStart(request.getStart()))))
               .forEach(run -> reply.addRuns(live(run)));
-      case WATCH_RUN -> withList(reply, watchRun(request.getWatchRun()));
+      case WATCH_RUN -> watchRun(request.getWatchRun()).ifPresent(run -> withList(reply, run));
       case RESULT -> result(request.getResult()).ifPresent(run -> withList(reply, run));
       case LATEST_OF -> {
         lead.catchUp();
@@ -86,8 +86,9 @@ final class RequestHandler {
         lead.catchUp();
         lead.history.listed(limit(request.getRuns())).forEach(run -> reply.addRuns(live(run)));
       }
-      case CUT -> reply.addSnapshots(watchSnapshot(lead.write(command.setCut(request.getCut()))));
-      case WATCH_SNAPSHOT -> reply.addSnapshots(watchSnapshot(request.getWatchSnapshot()));
+      case CUT -> reply.addSnapshots(awaitCut(lead.write(command.setCut(request.getCut()))));
+      case WATCH_SNAPSHOT ->
+          watchSnapshot(request.getWatchSnapshot()).ifPresent(reply::addSnapshots);
       case SNAPSHOTS -> {
         lead.catchUp();
         reply.addAllSnapshots(lead.history.snapshots(limit(request.getSnapshots())));
@@ -132,14 +133,10 @@ final class RequestHandler {
     List<RunRecord> runs = covering(bank, reply.getRunsList());
     List<SnapshotRecord> snapshots = covering(bank, reply.getSnapshotsList());
     if (runs.isEmpty()) {
-      long named = Math.max(request.getWatchRun(), request.getResult());
-      if (named > 0) {
-        throw new Refusal("There is no run " + named + ".");
+      if (request.getResult() > 0) {
+        throw new Refusal("There is no run " + request.getResult() + ".");
       }
-      reply.clearList();
-    }
-    if (snapshots.isEmpty() && request.hasWatchSnapshot()) {
-      throw new Refusal("There is no snapshot " + request.getWatchSnapshot() + ".");
+      reply.clearList().clearTextIds();
     }
     if (reply.hasOverview()) {
       List<RunRecord> running = covering(bank, reply.getOverview().getRunningList());
@@ -201,11 +198,14 @@ final class RequestHandler {
     return run == 0 ? lead.history.latest() : Optional.of(ledger.run(run));
   }
 
-  private RunRecord watchRun(long id) {
-    known(id);
+  /** Empty if the ledger has lost it since it was asked for. */
+  private Optional<RunRecord> watchRun(long id) {
+    if (lead.history.run(id).isEmpty()) {
+      lead.catchUp();
+    }
     lead.changed.until(() -> !lead.history.isRunning(id), WATCH);
-    RunRecord run = ledger.run(id);
-    if (run.getStatus() != RunRecord.Status.RUNNING) {
+    Optional<RunRecord> run = lead.history.run(id);
+    if (run.isPresent() && run.get().getStatus() != RunRecord.Status.RUNNING) {
       // Whoever is told that a run has ended will next look for it at a bank.
       long revision = lead.history.revision();
       lead.changed.until(() -> leader.isCopied(revision), COPY_WAIT);
@@ -213,10 +213,14 @@ final class RequestHandler {
     return run;
   }
 
-  private SnapshotRecord watchSnapshot(long version) {
+  private Optional<SnapshotRecord> watchSnapshot(long version) {
     if (lead.history.snapshot(version).isEmpty()) {
       lead.catchUp();
     }
+    return lead.history.snapshot(version).map(_ -> awaitCut(version));
+  }
+
+  private SnapshotRecord awaitCut(long version) {
     lead.changed.until(
         () -> ledger.snapshot(version).getState() != SnapshotRecord.State.CUTTING, WATCH);
     return ledger.snapshot(version);
@@ -247,6 +251,17 @@ final class RequestHandler {
       if (!Pem.parseCertificates(admit.getAuthority()).stream()
           .allMatch(each -> Authority.bankOf(each).equals(admit.getName()))) {
         throw new Refusal("That is not the authority of " + admit.getName() + ".");
+      }
+      // The ledger asks this only of members, and a removal must be no way around it.
+      if (!admit.getReplace()
+          && ledger
+              .members()
+              .find(admit.getName())
+              .filter(bank -> bank.getLeft() && !bank.getAuthority().equals(admit.getAuthority()))
+              .isPresent()) {
+        throw new Refusal(
+            admit.getName()
+                + " was a member with another authority. Give --replace to trust this one in its place.");
       }
     }
     if (change.hasTakeOver()) {

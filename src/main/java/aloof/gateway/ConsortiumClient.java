@@ -175,7 +175,9 @@ public final class ConsortiumClient {
                 + " is unknown.",
             e);
       }
-      requireSame(started.getKey(), reply.getRuns(0).getKey(), "run " + run);
+      if (reply.getRunsCount() == 0 || !reply.getRuns(0).getKey().equals(started.getKey())) {
+        throw forgotten("run " + run);
+      }
       if (reply.getRuns(0).getStatus() != RunRecord.Status.RUNNING) {
         return result(reply);
       }
@@ -227,20 +229,22 @@ public final class ConsortiumClient {
         begin(deadline, millis -> request().setCut(cut.setDeadlineMillis(millis))).getSnapshots(0);
     String asked = snapshot.getKey();
     while (snapshot.getState() == SnapshotRecord.State.CUTTING) {
+      long version = snapshot.getVersion();
       snapshot =
-          watch(request().setWatchSnapshot(snapshot.getVersion()), snapshot.getDeadline())
-              .getSnapshots(0);
-      requireSame(asked, snapshot.getKey(), "snapshot " + snapshot.getVersion());
+          watch(request().setWatchSnapshot(version), snapshot.getDeadline())
+              .getSnapshotsList()
+              .stream()
+              .filter(found -> found.getKey().equals(asked))
+              .findFirst()
+              .orElseThrow(() -> forgotten("snapshot " + version));
     }
     return snapshot;
   }
 
-  /** Emptied coordinators count from 1, and a restore gives those numbers to the backup's. */
-  private static void requireSame(String askedKey, String foundKey, String what) {
-    if (!askedKey.equals(foundKey)) {
-      throw new Unavailable(
-          "The ledger was restored meanwhile, and " + what + " is lost. Ask again.");
-    }
+  /** Its number may be another's by now, since emptied coordinators count from 1. */
+  private static Unavailable forgotten(String what) {
+    return new Unavailable(
+        "The ledger was emptied or restored meanwhile, and " + what + " is lost. Ask again.");
   }
 
   /** Newest first. */

@@ -518,9 +518,7 @@ final class Uplink {
 
     private void startOver() {
       try {
-        if (!history.hasCutSnapshot()) {
-          host.forgetLedger(copied.getLedgerId());
-        }
+        host.forgetLedger(copied.getLedgerId());
       } catch (Unavailable _) {
         // The next hello gets the same answer.
       }
@@ -566,6 +564,8 @@ final class Uplink {
       try {
         LinkHello.Builder hello = reporter.introduce(incarnation, self);
         copied = history.end();
+        // Before the hello, so that the leader has them when it judges that.
+        offer(trust.shared(config.bank()));
         egress.hello(
             hello
                 .setVersion(Dialer.VERSION)
@@ -580,14 +580,17 @@ final class Uplink {
                 .setBehind(copied.getBehind())
                 .build());
         // Coordinators that lost their data need these even while they turn this bank away.
-        SignedNotes ofConsortium = trust.shared("");
-        if (ofConsortium.getNotesCount() > 0) {
-          egress.trust(ofConsortium);
-        }
+        offer(trust.shared(""));
       } catch (Unavailable _) {
         link.close();
       } catch (UncheckedIOException e) {
         giveUp("The traffic record can't be written: " + e.getMessage());
+      }
+    }
+
+    private void offer(SignedNotes notes) {
+      if (notes.getNotesCount() > 0) {
+        egress.trust(notes);
       }
     }
 

@@ -1,7 +1,5 @@
 package aloof.coordinator;
 
-import aloof.rpc.Pem;
-import aloof.proto.SignedNote;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -33,6 +31,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
+import aloof.proto.SignedNote;
 import aloof.proto.SignedNotes;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
@@ -46,6 +45,7 @@ import aloof.raft.MemoryLog;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Dialer;
+import aloof.rpc.Pem;
 import aloof.rpc.Role;
 import aloof.sim.SimNetwork;
 import aloof.sim.SimProcess;
@@ -222,7 +222,9 @@ class CoordinatorTest {
   void onlyTheHubsOwnFolderGivesABankAnotherAuthority() {
     var own =
         new ConsortiumClient(
-            network.attach(client, "folder", Caller.ownClient("")), List.of("coordinator:1"), client);
+            network.attach(client, "folder", Caller.ownClient("")),
+            List.of("coordinator:1"),
+            client);
     AdmitBank.Builder first = withNewAuthority("c");
     operator.change(ChangeSettings.newBuilder().setAdmit(first).build());
     operator.change(ChangeSettings.newBuilder().setRemove("c").build());
@@ -673,8 +675,10 @@ class CoordinatorTest {
         ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName("c")).build());
     Played c = new Played("c");
     assertTrue(c.ask(LeaderRequest.newBuilder().setResult(run)).hasRefusal());
-    assertTrue(c.ask(LeaderRequest.newBuilder().setWatchRun(run)).hasRefusal());
-    assertTrue(c.ask(LeaderRequest.newBuilder().setWatchSnapshot(1)).hasRefusal());
+    var nothing =
+        ToBank.newBuilder().setCall(-1).setReply(LeaderReply.getDefaultInstance()).build();
+    assertEquals(nothing, c.ask(LeaderRequest.newBuilder().setWatchRun(run)));
+    assertEquals(nothing, c.ask(LeaderRequest.newBuilder().setWatchSnapshot(1)));
     assertEquals(
         LeaderReply.getDefaultInstance(), c.ask(LeaderRequest.newBuilder().setRuns(9)).getReply());
     assertEquals(
