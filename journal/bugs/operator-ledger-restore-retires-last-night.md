@@ -1,9 +1,15 @@
 # A ledger's restore retires the last night's snapshot
 
-Open. The tester of the operator's tools, a model, showed it on real processes. No fix was tried, for lack of time.
+**Found by** the tester of the operator's tools, a model.
 
-**Steps.** Back up the ledger, run, lose the hub and restore it. The bank's latest list then has no values, attributes or cases.
+**Showed as** a latest list without values, attributes or cases, after a restore from a backup that was taken before the night.
 
-**Cause.** `HistoryGaps.lost` retires each snapshot that the backup lacks, and the bank releases it at once.
+**Cause.** A bank retired each snapshot that the restored ledger lacked, since nobody else would.
 
-**Planned fix.** The bank keeps such a pin for the seven days in which no other snapshot is retired.
+**Fix.** The bank keeps it until the ledger retires a later one, so the retention and `--retire` still reach it. It notes the snapshot's schema, since the ledger may use that version's number again. Entries of earlier formats replay as before.
+
+**Test.** `RestoredLedgerTest.aBankKeepsASnapshotThatTheBackupLacksUntilALaterOneIsRetired`, which failed first.
+
+**Weighed, and not built:** seven days by the bank's clock. A log's entries must replay without a clock, and the retention is the operator's.
+
+**Cost.** Such a snapshot is kept as long as the first one after the restore. No run can use it.

@@ -1,21 +1,17 @@
 # A ledger's restore swaps a list feed
 
-Open, and without a test. The tester of the operator's tools, a model, showed it at 9b6bd42f. The new check of a list's order may refuse the swap, which nobody has tried.
+**Found by** the tester of the operator's tools, a model.
 
-Kind: wrong and loss (an acknowledged load is stored with its features swapped, or without one, and a wrong list commits). It takes a lost hub, and a change of schema since the ledger's backup.
+**Showed as** a load that was stored with its features swapped, or without a new one, and a wrong list. The schema had changed since the ledger's backup, and the feed had followed.
 
-Steps: back up the ledger. Change the order x, y, z to z, x, y, have the auditor agree, and switch the feed's list column. Lose the hub, and follow the runbook's five steps, with `schema --set` repeated. Load the next file with --strict.
+**Cause.** The bank's loads followed whichever version the ledger had in force, also backwards.
 
-Expected: the load is stored as given, or refused. Or `schedule --resume` waits for the version that was in force.
+**Fix.** Each version notes the era in which it took effect. A bank's catalog never goes to an older one by itself (`SchemaConsent.follows`). It stays with its own until a later version takes effect, or its auditors agree to the one in force. Named columns load as before, and a list column in another order than the ledger's is refused.
 
-Got: exit 0. Given z=-5.1875, x=-18.5625, y=21.0625; stored x=-5.1875, y=-18.5625, z=21.0625. The rows stay swapped once version 2 is back, and the committed list is not the pooled one.
+**Test.** `AgreedSchemaTest.aRestoreOfTheLedgerTakesNoVersionBackFromTheLoads`, which failed first.
 
-The repeated `--set` only announces the version ("Yet to agree: north"). No step has the auditors agree again, and the bank goes back to version 1 without anybody there being asked.
+**Weighed, and not built.** The ledger could take the versions back from the first bank that dials. But the operator may announce one before that, under the same number, and one bank would speak for all.
 
-This is not sources-schema-change-swaps-list-feed: there the order moves on after the bank's own agreement. Here a change that was complete is taken back.
+**What failed.** The test's first form restored a ledger that had not been emptied, which is refused, so it failed for the wrong reason.
 
-Cause: a restore voids the bank's version in force (storage/catalog/BankSchemas.java:73, :124) and its agreement (ledger/Schemas.java:117).
-
-The guard for just this case, gateway/ListOrder.java:36, ends with `schedule --resume`, whether or not the version is back.
-
-Showed: the swap in 1 of 1 complete tries (an earlier one also took the load, and then met an error in the script). With --named, where the load drops the new feature with exit 0 and a note, 1 of 1. The control is right.
+**Cost.** If the lost version dropped a feature, runs are refused from the bank's next load until the change is repeated. If the bank went back too, nothing knows of the version.

@@ -1,9 +1,15 @@
 # A readmitted bank skips the agreement to a schema
 
-Open. The tester of the operator's tools, a model, showed it on real processes. No fix was tried, for lack of time.
+**Found by** the tester of the operator's tools, a model.
 
-**Steps.** Announce a schema that one bank's auditors don't agree to. Remove that bank, add it again, and run. Its records leave under the new schema.
+**Showed as** records that left a bank under a schema which its auditors had declined. The operator had removed the bank and added it again.
 
-**Cause.** Only the ledger checks the agreement, and only of present members (`Schemas.review`). The bank follows whatever is in force.
+**Cause.** Only the ledger checked the agreement, and only of those who were members at that moment.
 
-**Planned fix.** The bank keeps the versions that it has agreed to, among its safeguards, and declines a run under any other.
+**Fix.** An admission notes the bank as `unasked` in the version in force. The bank answers under such a version, and loads under it, only if it was founded with that schema, has had it in force, or agrees to any. Its auditors can agree late. This also covers a new bank that was set up with an earlier version, and a later run on an old snapshot.
+
+**Test.** Three cases in `AgreedSchemaTest`. `aBankThatIsAddedAgainAnswersUnderNoVersionThatItHasMissed` failed first, and the others guard against refusing too much.
+
+**Weighed, and not built.** With a list of agreed versions only at the bank, an upgraded bank would have declined its old snapshots, and a restored one the version in force.
+
+**Cost.** 32 bytes of catalog for each version. A bank that is restored from before a late agreement must agree again. An admission under an earlier release is not noted.

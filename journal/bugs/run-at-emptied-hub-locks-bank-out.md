@@ -1,17 +1,13 @@
 # A run at an emptied hub locks a bank out
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: loss and hang (an acknowledged load reaches no run, and the bank must be emptied again). Another case of runbooks-emptied-hub-acknowledges-load. Rare: the hub and every bank in its configs are lost together.
+**Showed as** a bank that stayed `AWAY` for good. It and the hub had been emptied, and it had reloaded and cut a snapshot before the ledger's restore.
 
-Steps: start all machines empty. The bank reloads (exit 0) and sends POST /v1/snapshots. The restore is refused: "Only coordinators that were emptied can be restored". Empty them again, and restore.
+**Cause.** A bank forgot the emptied coordinators' history only if that had no snapshot.
 
-Expected: the bank is BEHIND, or the empty hub had acknowledged and cut nothing.
+**Fix.** It now releases such snapshots and forgets them, unless a run has used one.
 
-Got: it is AWAY for good ("It holds the history of another ledger"), and `accept-loss` and loads exit with 1. The advice is to restore the ledger.
+**Test.** `RestoredLedgerTest.aSnapshotOfTheEmptiedCoordinatorsLocksNoBankOut`. Its first form failed on the simulation's own books, so only the script has shown the bug.
 
-Cause: coordinator/InboundLink.java:122 and gateway/HistoryCopy.java:62 forget only a history without a snapshot, and nothing keeps emptied coordinators from cutting one.
-
-The control cuts no snapshot.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Open after a run,** with `aRunOfTheEmptiedCoordinatorsLocksNoBankOut` as a known bug. The restored ledger uses that run's number for another, so the bank's disclosure log and verdicts would name the wrong run. And a bank that forgot lists would lose them if the operator restored the wrong backup. The bank keeps its records, and takes no further load. It must be emptied and loaded again.

@@ -14,6 +14,6 @@
 
 A bank that starts over also dates its key for pseudonyms anew. A second tester found that missing by reading, and it has no test.
 
-**Left:** a bank that has had a snapshot cut by the emptied coordinators must be emptied and loaded again.
+**Left:** see run-at-emptied-hub-locks-bank-out.md.
 
 **Cost.** One field on the link. A second, in the hello, failed `HistoryCheckTest`'s list of what may leave a bank, and was not needed.

@@ -139,7 +139,7 @@ public final class Gateway {
             history,
             bank,
             stored,
-            privacy::agreesToAnySchema,
+            new SchemaConsent(config.bank(), privacy::agreesToAnySchema),
             changed,
             scheduler);
     endpoint.serve(SchemaKeeper.ASK, schemas::answer);
@@ -168,6 +168,7 @@ public final class Gateway {
             solver,
             new BankScorer(config.bank(), solver, privacy.limits()),
             scorer,
+            schemas,
             privacy,
             changed,
             scheduler);

@@ -59,7 +59,7 @@ public final class HistoryCopy implements StateMachine {
     CopiedHistory copied = parse(command);
     if (copied.hasPage()) {
       take(copied);
-    } else if (copied.getForget() == history.ledgerId() && !history.hasCutSnapshot()) {
+    } else if (copied.getForget() == history.ledgerId() && !history.hasUsedSnapshot()) {
       // That ledger found the bank whole, but knew nothing of its earlier loads.
       history.restore(
           HistoryPage.newBuilder().setBehind(true).build(), HistoryIndex.getDefaultInstance());
@@ -74,7 +74,7 @@ public final class HistoryCopy implements StateMachine {
       throw new Refusal("This bank holds the history of another ledger.");
     }
     if (copied.getFormat() > 3) {
-      history.follow(page);
+      history.follow(page, copied.getFormat());
     } else {
       history.merge(page);
     }

@@ -44,7 +44,8 @@ record ListOrder(ReplicatedLog log, History history, Uplink uplink, ConsortiumCl
     int shared = Math.min(all.size(), order.getNamesCount());
     if (shared < inForce.size()
         || !order.getNamesList().subList(0, shared).equals(all.subList(0, shared))) {
-      throw new Refusal("The bank had not yet heard of the schema in force or announced.");
+      throw new Refusal(
+          "The bank had not yet heard of the schema in force or announced, or stays with another: see aloof schema --bank.");
     }
     return "";
   }

@@ -56,6 +56,7 @@ final class RunHost {
   private final BankSolver solver;
   private final BankScorer scorer;
   private final RecordScorer scores;
+  private final SchemaKeeper schemas;
   private final Privacy privacy;
   private final Signal changed;
   private final Scheduler scheduler;
@@ -82,6 +83,7 @@ final class RunHost {
       BankSolver solver,
       BankScorer scorer,
       RecordScorer scores,
+      SchemaKeeper schemas,
       Privacy privacy,
       Signal changed,
       Scheduler scheduler) {
@@ -92,6 +94,7 @@ final class RunHost {
     this.solver = solver;
     this.scorer = scorer;
     this.scores = scores;
+    this.schemas = schemas;
     this.privacy = privacy;
     this.changed = changed;
     this.scheduler = scheduler;
@@ -142,9 +145,16 @@ final class RunHost {
     }
   }
 
-  /** Drops the history of coordinators that the bank met between their loss and their restore. */
+  /**
+   * Drops the history of coordinators that the bank met between their loss and their restore. Not
+   * after a run, since its list, verdicts and disclosures would pass for those of a restored one.
+   */
   void forgetLedger(long ledgerId) {
-    log.submit(copy, FeatureLevel.SIXTH, HistoryCopy.forget(ledgerId), WRITE_TIMEOUT);
+    if (history.ledgerId() == ledgerId && !history.hasUsedSnapshot()) {
+      // First, since nothing would release them afterwards.
+      bank.pinned().forEach(bank::retire);
+      log.submit(copy, FeatureLevel.SIXTH, HistoryCopy.forget(ledgerId), WRITE_TIMEOUT);
+    }
   }
 
   private SyncReply sync(SyncRequest request) {
@@ -225,6 +235,9 @@ final class RunHost {
     if (!hasPinned(question.getSnapshot(), pin)) {
       egress.fault(call, BankFault.SNAPSHOT_GONE);
       return;
+    }
+    if (!schemas.isAgreed(question.getSnapshot())) {
+      throw new Refusal("Its auditors have not agreed to the snapshot's schema.");
     }
     if (BankSchemas.hasLostPseudonyms(bank.head()) && bank.head().getNewestBegun() > 0) {
       throw new Refusal(

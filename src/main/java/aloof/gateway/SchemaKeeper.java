@@ -9,6 +9,7 @@ import aloof.proto.CatalogHead;
 import aloof.proto.ConsortiumStatus;
 import aloof.proto.Misfits;
 import aloof.proto.SchemaChange;
+import aloof.proto.SchemaMessage;
 import aloof.proto.SchemaReport;
 import aloof.proto.SchemaRequest;
 import aloof.proto.SchemaVersion;
@@ -29,11 +30,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * A bank's part in a change of schema. It carries the ledger's versions into the catalog, takes the
- * auditors' agreement, and finds out when the bank's records fit the announced version.
+ * auditors' agreement, and finds out when the bank's records fit the announced version. The catalog
+ * stays with its own version while the one in force lacks the bank's {@link SchemaConsent}.
  */
 public final class SchemaKeeper {
   public static final Method<SchemaRequest, SchemaReport> ASK =
@@ -52,7 +53,7 @@ public final class SchemaKeeper {
   private final History history;
   private final Bank bank;
   private final StoredRecords records;
-  private final BooleanSupplier agreesToAny;
+  private final SchemaConsent consent;
   private final Signal changed;
   private final Scheduler scheduler;
 
@@ -67,7 +68,7 @@ public final class SchemaKeeper {
       History history,
       Bank bank,
       StoredRecords records,
-      BooleanSupplier agreesToAny,
+      SchemaConsent consent,
       Signal changed,
       Scheduler scheduler) {
     this.founding = founding;
@@ -75,7 +76,7 @@ public final class SchemaKeeper {
     this.history = history;
     this.bank = bank;
     this.records = records;
-    this.agreesToAny = agreesToAny;
+    this.consent = consent;
     this.changed = changed;
     this.scheduler = scheduler;
   }
@@ -91,12 +92,29 @@ public final class SchemaKeeper {
 
   /** The schema of a snapshot that the bank has heard of. */
   public Schema of(long snapshot) {
-    int version = history.snapshot(snapshot).map(Schemas::versionOf).orElse(Integer.MAX_VALUE);
+    return Schema.from(versionOf(snapshot).getSchema());
+  }
+
+  /** Whether the bank's records may leave under the schema of this snapshot. */
+  boolean isAgreed(long snapshot) {
+    return consent.covers(versionOf(snapshot), bank.head());
+  }
+
+  private SchemaVersion versionOf(long snapshot) {
+    Optional<SnapshotRecord> cut = history.snapshot(snapshot);
+    if (cut.isPresent() && cut.get().hasForgottenSchema()) {
+      return cut.get().getForgottenSchema();
+    }
+    int version = cut.map(Schemas::versionOf).orElse(Integer.MAX_VALUE);
     List<SchemaVersion> versions = versions();
+    if (version > versions.size() && history.isForgotten(snapshot) && history.isGone(snapshot)) {
+      // Its version will never arrive, and it has no values left to name.
+      return inForce(versions);
+    }
     if (version > versions.size()) {
       throw new Unavailable("The schema of snapshot " + snapshot + " has not arrived yet.");
     }
-    return Schema.from(versions.get(version - 1).getSchema());
+    return versions.get(version - 1);
   }
 
   SchemaReport answer(Caller caller, SchemaRequest request) {
@@ -111,13 +129,16 @@ public final class SchemaKeeper {
     }
     ConsortiumStatus status = history.status();
     List<SchemaVersion> versions = versions(status);
-    for (long start = scheduler.nanos(); !follow(status); scheduler.sleep(PAUSE.dividedBy(20))) {
+    boolean late = request.getAgree() == inForce(versions).getVersion();
+    for (long start = scheduler.nanos();
+        !follow(status, late);
+        scheduler.sleep(PAUSE.dividedBy(20))) {
       if (scheduler.nanos() - start > PATIENCE.toNanos()) {
         throw new Unavailable(caller.bank() + " has yet to cut a snapshot of an earlier schema.");
       }
     }
     Optional<SchemaVersion> announced = Schemas.find(versions, State.ANNOUNCED);
-    if (request.getAgree() != 0 && request.getAgree() != inForce(versions).getVersion()) {
+    if (request.getAgree() != 0 && !late) {
       agree(
           status,
           announced
@@ -129,6 +150,7 @@ public final class SchemaKeeper {
         .addAllVersions(versions)
         .setMisfits(check(status, announced.orElseGet(() -> inForce(versions))))
         .setAgreedBy(bank.head().getSchemas().getAgreedBy())
+        .setStays(!consent.follows(inForce(versions), bank.head()))
         .build();
   }
 
@@ -149,10 +171,10 @@ public final class SchemaKeeper {
   private void step() {
     ConsortiumStatus status = history.status();
     SchemaVersion newest = versions(status).getLast();
-    if (!follow(status) || newest.getState() != State.ANNOUNCED) {
+    if (!follow(status, false) || newest.getState() != State.ANNOUNCED) {
       return;
     }
-    if (!bank.head().getSchemas().hasAgreed() && agreesToAny.getAsBoolean()) {
+    if (!bank.head().getSchemas().hasAgreed() && consent.takes(newest, bank.head())) {
       agree(status, newest, "its policy");
     }
     CatalogHead head = bank.head();
@@ -167,17 +189,24 @@ public final class SchemaKeeper {
   /**
    * False if it must wait: once loads may leave out a dropped feature, a snapshot that still needs
    * it must not be pinned.
+   *
+   * @param agreed whether the auditors have just agreed to the version in force
    */
-  private boolean follow(ConsortiumStatus status) {
+  private boolean follow(ConsortiumStatus status, boolean agreed) {
     List<SchemaVersion> versions = versions(status);
     CatalogHead head = bank.head();
     int settled = versions.size() - (versions.getLast().getState() == State.ANNOUNCED ? 1 : 0);
+    SchemaVersion inForce = inForce(versions);
+    SchemaMessage own = BankSchemas.storedInForce(head);
+    boolean follows = agreed || consent.follows(inForce, head);
+    boolean changes = follows && !inForce.getSchema().equals(own);
+    int known =
+        head.getSchemas().getEra() == Schemas.era(status) ? head.getSchemas().getSettled() : 0;
     if ((versions.size() == 1 && !head.hasSchemas())
-        || (head.getSchemas().getEra() == Schemas.era(status)
-            && head.getSchemas().getSettled() >= settled)) {
+        || known > settled
+        || (known == settled && !changes)) {
       return true;
     }
-    SchemaVersion inForce = inForce(versions);
     if (history.kept(SnapshotRecord.State.CUTTING).stream()
         .anyMatch(
             snapshot ->
@@ -185,10 +214,11 @@ public final class SchemaKeeper {
                     && snapshot.getVersion() > head.getLastSnapshot())) {
       return false;
     }
-    bank.change(
-        SchemaChange.newBuilder()
-            .setEra(Schemas.era(status))
-            .setFollow(SchemaChange.Follow.newBuilder().setInForce(inForce).setSettled(settled)));
+    var follow = SchemaChange.Follow.newBuilder().setSettled(settled).setLate(known == settled);
+    if (follows) {
+      follow.setInForce(inForce).setFormer(SchemaConsent.digest(own));
+    }
+    bank.change(SchemaChange.newBuilder().setEra(Schemas.era(status)).setFollow(follow));
     return true;
   }
 

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -402,6 +403,13 @@ public final class History {
         .anyMatch(snapshot -> snapshot.getPositionsCount() > 0);
   }
 
+  /** Whether any run has had a snapshot that was ready. */
+  public synchronized boolean hasUsedSnapshot() {
+    return newestRuns()
+        .flatMap(run -> snapshot(run.getQuestion().getSnapshot()).stream())
+        .anyMatch(snapshot -> snapshot.getPositionsCount() > 0);
+  }
+
   /** The snapshots that are being cut, or that are ready, oldest first. */
   public synchronized List<SnapshotRecord> kept(SnapshotRecord.State state) {
     return snapshots.values().stream().filter(snapshot -> snapshot.getState() == state).toList();
@@ -415,6 +423,11 @@ public final class History {
         .filter(snapshot -> snapshot.getVersion() <= last && snapshot.getBanksList().contains(bank))
         .map(SnapshotRecord::getVersion)
         .toList();
+  }
+
+  /** Whether a restore has made the ledger forget this snapshot. */
+  public synchronized boolean isForgotten(long version) {
+    return HistoryGaps.inGap(this, HistoryGap::getLastSnapshot, version);
   }
 
   /** Whether the snapshot is known to be abandoned or retired. */
@@ -523,21 +536,25 @@ public final class History {
    * Takes a page from the ledger. If that was restored a second time, and from a newer backup, the
    * first restore has taken this copy past changes that it never got. So before it goes on with a
    * ledger that lacks a restore which it knows of, it goes through all of that ledger's history.
+   *
+   * @param format that of the log's entry
    */
-  public synchronized void follow(HistoryPage page) {
+  public synchronized void follow(HistoryPage page, int format) {
+    UnaryOperator<SnapshotRecord> forgotten =
+        format > 5 ? HistoryGaps.keeping(page, status.getSchemasList()) : HistoryGaps::retired;
     if (recopied.isEmpty()
         && page.getStatus().getRevision() > revision
         && !page.getStatus().getGapsList().containsAll(status.getGapsList())) {
       recopied = OptionalLong.of(0);
     }
     if (recopied.isEmpty()) {
-      merge(page);
+      merge(page, forgotten);
     } else if (page.getAfter() <= wantsAfter() && page.getRevision() > wantsAfter()) {
       putChanges(page, wantsAfter());
       recopied = OptionalLong.of(page.getRevision());
       if (page.getStatus().getRevision() > revision) {
         recopied = OptionalLong.empty();
-        endAt(page);
+        endAt(page, forgotten);
       }
       archiveOldest();
     }
@@ -545,12 +562,16 @@ public final class History {
 
   /** Takes a page, unless it is old news or would leave a gap. */
   public synchronized void merge(HistoryPage page) {
+    merge(page, HistoryGaps::retired);
+  }
+
+  private void merge(HistoryPage page, UnaryOperator<SnapshotRecord> forgotten) {
     if (page.getAfter() > revision || page.getRevision() < revision) {
       return;
     }
     ledgerId = page.getLedgerId();
     putChanges(page, revision);
-    endAt(page);
+    endAt(page, forgotten);
     archiveOldest();
   }
 
@@ -562,9 +583,9 @@ public final class History {
         .forEach(this::put);
   }
 
-  private void endAt(HistoryPage page) {
+  private void endAt(HistoryPage page, UnaryOperator<SnapshotRecord> forgotten) {
     if (recopied.isEmpty()) {
-      HistoryGaps.lost(this).forEach(this::put);
+      HistoryGaps.lost(this, forgotten).forEach(this::put);
     }
     revision = page.getRevision();
     author = page.getAuthor();
@@ -615,7 +636,7 @@ public final class History {
     operatorsNewest = index.getOperatorsNewest();
     recopied = index.hasRecopied() ? OptionalLong.of(index.getRecopied()) : OptionalLong.empty();
     revision = 0;
-    merge(recent);
+    merge(recent, UnaryOperator.identity());
   }
 
   private void putList(String digest, ByteString packed) {

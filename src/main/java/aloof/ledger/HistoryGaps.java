@@ -1,12 +1,15 @@
 package aloof.ledger;
 
 import aloof.proto.HistoryGap;
+import aloof.proto.HistoryPage;
 import aloof.proto.RunRecord;
+import aloof.proto.SchemaVersion;
 import aloof.proto.SnapshotRecord;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -62,8 +65,12 @@ final class HistoryGaps {
     return history.snapshots(1).stream().mapToLong(SnapshotRecord::getVersion).sum();
   }
 
-  /** The ends of a copy's open runs and snapshots that the ledger no longer knows. */
-  static List<Message> lost(History copy) {
+  /**
+   * What becomes of a copy's open runs and snapshots that the ledger no longer knows.
+   *
+   * @param ready says it for a ready snapshot
+   */
+  static List<Message> lost(History copy, UnaryOperator<SnapshotRecord> ready) {
     List<Message> ended = new ArrayList<>();
     for (RunRecord run : copy.running()) {
       if (inGap(copy, HistoryGap::getLastRun, run.getQuestion().getRun())) {
@@ -78,14 +85,44 @@ final class HistoryGaps {
     for (var state : List.of(SnapshotRecord.State.CUTTING, SnapshotRecord.State.READY)) {
       for (SnapshotRecord snapshot : copy.kept(state)) {
         if (inGap(copy, HistoryGap::getLastSnapshot, snapshot.getVersion())) {
-          ended.add(snapshot.toBuilder().setState(SnapshotRecord.State.RETIRED).build());
+          ended.add(
+              state == SnapshotRecord.State.READY ? ready.apply(snapshot) : retired(snapshot));
         }
       }
     }
     return ended;
   }
 
-  private static boolean inGap(History history, ToLongFunction<HistoryGap> last, long number) {
+  static SnapshotRecord retired(SnapshotRecord snapshot) {
+    return snapshot.toBuilder().setState(SnapshotRecord.State.RETIRED).build();
+  }
+
+  /**
+   * A bank's lists need their snapshots for values and cases. The ledger can't retire one that it
+   * has forgotten, so that goes with the next later one.
+   *
+   * @param schemas the copy's before this page, since the ledger may use their numbers again
+   */
+  static UnaryOperator<SnapshotRecord> keeping(HistoryPage page, List<SchemaVersion> schemas) {
+    long retiredUpTo =
+        page.getSnapshotsList().stream()
+            .filter(snapshot -> snapshot.getState() == SnapshotRecord.State.RETIRED)
+            .mapToLong(SnapshotRecord::getVersion)
+            .max()
+            .orElse(0);
+    return snapshot -> {
+      int version = Schemas.versionOf(snapshot);
+      boolean hasSchema = version == 1 || snapshot.hasForgottenSchema();
+      if (snapshot.getVersion() < retiredUpTo || (!hasSchema && version > schemas.size())) {
+        return retired(snapshot);
+      }
+      return hasSchema
+          ? snapshot
+          : snapshot.toBuilder().setForgottenSchema(schemas.get(version - 1)).build();
+    };
+  }
+
+  static boolean inGap(History history, ToLongFunction<HistoryGap> last, long number) {
     return gaps(history)
         .anyMatch(gap -> last.applyAsLong(gap) < number && number < gap.getResumedAt());
   }

@@ -189,7 +189,8 @@ public final class Ledger implements StateMachine {
       long number = apply(command);
       // A command of format 1 must replay to the revision that the banks' copies have from it.
       if (command.getFormat() > 1) {
-        schemas.review(members, Schemas.era(history.status()), command.getNow());
+        schemas.review(
+            members, Schemas.era(history.status()), command.getNow(), command.getFormat());
         history.change(
             history.status().toBuilder()
                 .clearStanding()
@@ -708,6 +709,9 @@ public final class Ledger implements StateMachine {
     boolean unknown = members.find(bank).isEmpty();
     boolean joins = !members.names().contains(bank);
     members.admit(admit, format);
+    if (joins && format > 5) {
+      schemas.noteJoining(bank);
+    }
     if (!settings.getHeld()) {
       return;
     }

@@ -2,6 +2,7 @@ package aloof.ledger;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.proto.BankRecord;
 import aloof.proto.ConsortiumStatus;
 import aloof.proto.SchemaAgreement;
 import aloof.proto.SchemaMessage;
@@ -106,8 +107,17 @@ public final class Schemas {
     }
   }
 
+  /** A bank that joins, or returns, has perhaps never agreed to the version in force. */
+  void noteJoining(String bank) {
+    versions.replaceAll(
+        version ->
+            version.getState() == State.IN_FORCE && !version.getUnaskedList().contains(bank)
+                ? version.toBuilder().addUnasked(bank).build()
+                : version);
+  }
+
   /** Notes who is awaited, and puts the announced version in force if no one is. */
-  void review(Members members, long era, long now) {
+  void review(Members members, long era, long now, int format) {
     if (versions.isEmpty() || versions.getLast().getState() != State.ANNOUNCED) {
       return;
     }
@@ -120,8 +130,16 @@ public final class Schemas {
         announced.addToLoad(bank);
       }
     }
+    boolean takesEffect = announced.getToAgreeCount() + announced.getToLoadCount() == 0;
+    if (takesEffect && format > 5) {
+      announced.setEra(era);
+      // One that was just removed may still hear of it.
+      members.all().stream()
+          .filter(BankRecord::getLeft)
+          .forEach(bank -> announced.addUnasked(bank.getName()));
+    }
     versions.set(versions.size() - 1, announced.build());
-    if (announced.getToAgreeCount() + announced.getToLoadCount() == 0) {
+    if (takesEffect) {
       move(State.IN_FORCE, State.REPLACED, now);
       move(State.ANNOUNCED, State.IN_FORCE, now);
     }

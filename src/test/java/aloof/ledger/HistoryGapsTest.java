@@ -66,9 +66,9 @@ class HistoryGapsTest {
   private void feed(History copy) {
     while (copy.revision() < test.history.revision()) {
       long before = copy.revision();
-      copy.follow(test.history.page("a", before, 0));
+      copy.follow(test.history.page("a", before, 0), Ledger.FORMAT);
       copy.restore(copy.saveRecent(), copy.saveIndex());
-      copy.follow(test.history.page("a", copy.wantsAfter(), 0));
+      copy.follow(test.history.page("a", copy.wantsAfter(), 0), Ledger.FORMAT);
       assertTrue(copy.revision() >= before);
     }
   }

@@ -1,7 +1,5 @@
 package aloof.ledger;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
   private final Rebuild rebuild = new Rebuild();
@@ -145,6 +145,7 @@ class RebuildTest {
     TestLedger emptied = new TestLedger();
     emptied.admit("west");
     refused(
-        "west was removed", () -> finish(Stored.parse(LedgerState.parser(), emptied.ledger.save())));
+        "west was removed",
+        () -> finish(Stored.parse(LedgerState.parser(), emptied.ledger.save())));
   }
 }

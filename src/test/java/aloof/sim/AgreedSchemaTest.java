@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.gateway.SchemaKeeper;
+import aloof.ledger.RunResult;
 import aloof.model.Schema;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
@@ -48,11 +49,24 @@ class AgreedSchemaTest {
   }
 
   @Test
+  void noPolicyAgreesToAnOlderVersionThatTheBackupHadAnnounced() {
+    line.list();
+    change(ChangeSettings.newBuilder().setSchema(SECOND.toMessage()));
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    for (Schema next : List.of(SECOND, THIRD)) {
+      line.perform(() -> new SchemaChanges(line.world, line.trial.analyst).putInForce(next));
+      line.sim.runFor(Duration.ofMinutes(1));
+    }
+    new LostHub(line.trial, new Disasters(line.trial, bank)).loseAndRestore(backup);
+    assertEquals(THIRD, ofLoads());
+  }
+
+  @Test
   void aBankThatIsAddedAgainAnswersUnderNoVersionThatItHasMissed() {
-    change(ChangeSettings.newBuilder().setRemove(bank.name));
     putInForce(2, SECOND, all.subList(1, 3));
+    change(ChangeSettings.newBuilder().setRemove(bank.name));
     admit();
-    RunRecord declined = line.await(line.start(Analyst.LONG_DEADLINE)).run();
+    RunRecord declined = outcome(line.start(Analyst.LONG_DEADLINE)).run();
     assertTrue(declined.getReason().startsWith(bank.name), declined::toString);
     assertEquals(0, declined.getTally().getBanks(0).getDisclosedRecords());
     assertEquals(FIRST, ofLoads());
@@ -86,8 +100,12 @@ class AgreedSchemaTest {
 
   private boolean commitsAgain(RunRecord run) {
     Question again = run.getQuestion().toBuilder().clearRun().build();
-    return line.await(line.obtain(() -> line.trial.analyst.start(again, Analyst.LONG_DEADLINE)))
+    return outcome(line.obtain(() -> line.trial.analyst.start(again, Analyst.LONG_DEADLINE)))
         .committed();
+  }
+
+  private RunResult outcome(RunRecord run) {
+    return line.obtain(() -> line.trial.analyst.client().await(run, _ -> {}));
   }
 
   private void admit() {
@@ -103,8 +121,7 @@ class AgreedSchemaTest {
   private void agree(Site site, int version) {
     SimProcess auditor = line.sim.process("auditor");
     var request = SchemaRequest.newBuilder().setAgree(version).build();
-    var answer =
-        auditor.fork("agree", () -> site.askAsAuditor(auditor, SchemaKeeper.ASK, request));
+    var answer = auditor.fork("agree", () -> site.askAsAuditor(auditor, SchemaKeeper.ASK, request));
     assertTrue(line.sim.runUntil(answer::isDone, Duration.ofMinutes(1)));
     var _ = answer.join();
   }

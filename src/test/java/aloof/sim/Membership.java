@@ -175,6 +175,9 @@ final class Membership {
       if (!causes.isEmpty() || site.number >= world.founders) {
         causes.add(" has records that don't fit");
       }
+      if (everRemoved.contains(site.name) || site.number >= world.founders) {
+        causes.add(" refused the request");
+      }
       // A snapshot from before its time.
       if (everRemoved.contains(site.name) || site.number >= world.founders) {
         causes.add("' can't be left out");

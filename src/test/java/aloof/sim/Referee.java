@@ -202,8 +202,14 @@ final class Referee {
         Schemas.orFirst(history.status().getSchemasList(), world.plan.schema().toMessage());
     for (SnapshotRecord snapshot : history.snapshots(Integer.MAX_VALUE)) {
       // A bank may get a snapshot a page before its schema.
-      if (Schemas.versionOf(snapshot) <= versions.size()) {
-        Schema schema = Schema.from(versions.get(Schemas.versionOf(snapshot) - 1).getSchema());
+      if (Schemas.versionOf(snapshot) <= versions.size()
+          && !(history.isForgotten(snapshot.getVersion())
+              && history.isGone(snapshot.getVersion()))) {
+        var version =
+            snapshot.hasForgottenSchema()
+                ? snapshot.getForgottenSchema()
+                : versions.get(Schemas.versionOf(snapshot) - 1);
+        Schema schema = Schema.from(version.getSchema());
         sim.check(
             schemas.computeIfAbsent(snapshot.getVersion(), _ -> schema).equals(schema),
             "Snapshot %d changed its schema",

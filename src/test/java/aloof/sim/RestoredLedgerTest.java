@@ -1,24 +1,24 @@
 package aloof.sim;
 
-import aloof.testing.KnownBug;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import aloof.model.Unavailable;
-import java.util.List;
-import java.util.Optional;
-import aloof.proto.RunRecord;
-import aloof.model.RecordId;
-import aloof.model.Schema;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -193,6 +193,8 @@ class RestoredLedgerTest {
     line.world.sites.stream()
         .skip(1)
         .forEach(other -> change(ChangeSettings.newBuilder().setRemove(other.name)));
+    // The books know of the loss, which these coordinators don't.
+    acceptLoss();
     line.perform(meanwhile);
     line.sim.runFor(Duration.ofSeconds(10));
     line.trial.referee.disregard(line.world.histories.get(line.world.coordinators.getFirst().name));

@@ -82,4 +82,13 @@ class RunbookSimulationTest {
                 bug, Trial.Kind.RUNBOOKS, "300", Integer.toString(THREADS), failure)
             .isPresent());
   }
+
+  @Test
+  void aRestoreFromABackupLosesNoLoadAndTakesNoSchemaBack() {
+    Sweep sweep = new Sweep(0, 6, THREADS, seed -> Trial.run(seed, Trial.Kind.RESTORES));
+    assertEquals(Map.of(), sweep.failures);
+    for (String mark : List.of("hub restored", "hub restored to an older schema")) {
+      assertTrue(sweep.marks.containsKey(mark), "Never happened: " + mark);
+    }
+  }
 }

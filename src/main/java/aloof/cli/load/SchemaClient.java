@@ -117,6 +117,15 @@ record SchemaClient(ClusterFolder folder, Consumer<String> notes) {
             .or(() -> Schemas.find(report.getVersionsList(), State.IN_FORCE))
             .orElseThrow()
             .getVersion();
+    if (report.getStays()) {
+      notes.accept(
+          "%s still loads under another schema than the one in force, which it has missed or a restore of the ledger has brought back. Its auditors go over to that with --agree %d."
+              .formatted(
+                  bank,
+                  Schemas.find(report.getVersionsList(), State.IN_FORCE)
+                      .orElseThrow()
+                      .getVersion()));
+    }
     if (!report.getAgreedBy().isEmpty()) {
       notes.accept(
           "%s has agreed to version %d, by %s.".formatted(bank, newest, report.getAgreedBy()));

@@ -40,9 +40,12 @@ public final class BankSchemas {
   }
 
   public static Schema inForce(CatalogHead head) {
+    return Schema.from(storedInForce(head)).with(pseudonyms(head));
+  }
+
+  public static SchemaMessage storedInForce(CatalogHead head) {
     CatalogSchemas schemas = head.getSchemas();
-    return Schema.from(schemas.hasInForce() ? schemas.getInForce().getSchema() : head.getSchema())
-        .with(pseudonyms(head));
+    return schemas.hasInForce() ? schemas.getInForce().getSchema() : head.getSchema();
   }
 
   public static Pseudonyms pseudonyms(CatalogHead head) {
@@ -120,8 +123,15 @@ public final class BankSchemas {
 
   private static void follow(SchemaChange.Follow follow, CatalogSchemas.Builder schemas) {
     if (follow.getSettled() > schemas.getSettled()) {
-      schemas.setSettled(follow.getSettled()).setInForce(follow.getInForce());
-      schemas.clearAgreed().clearAgreedBy().clearReady();
+      schemas.setSettled(follow.getSettled()).clearAgreed().clearAgreedBy().clearReady();
+    } else if (!follow.getLate() || follow.getSettled() < schemas.getSettled()) {
+      return;
+    }
+    if (follow.hasInForce()) {
+      schemas.setInForce(follow.getInForce());
+    }
+    if (!follow.getFormer().isEmpty() && !schemas.getFormerList().contains(follow.getFormer())) {
+      schemas.addFormer(follow.getFormer());
     }
   }
 
