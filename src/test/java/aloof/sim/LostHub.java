@@ -5,21 +5,26 @@ import aloof.coordinator.Strangers;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
+import aloof.ledger.Schemas;
 import aloof.ledger.Stored;
+import aloof.model.Schema;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerState;
 import aloof.proto.LoadReceipt;
 import aloof.proto.RunRecord;
+import aloof.proto.SchemaVersion;
 import aloof.raft.MemoryFiles;
 import aloof.sim.World.Site;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * All coordinators lose their disks while a run is under way or its list is being handed out. The
- * operator follows the runbook of {@code aloof restore --ledger --from-banks}.
+ * operator follows the runbook of {@code aloof restore --ledger}, from the banks or a backup.
  */
 final class LostHub {
   private static final Duration LINK_TIME = Duration.ofSeconds(30);
@@ -29,6 +34,8 @@ final class LostHub {
   private final World world;
   private final Analyst analyst;
   private final Disasters disasters;
+  private final List<SimRaft.Saved> backups = new ArrayList<>();
+  private boolean lost;
 
   LostHub(Trial trial, Disasters disasters) {
     this.trial = trial;
@@ -128,6 +135,56 @@ final class LostHub {
     trial.nemesis.forgetBackups(world.coordinators);
     trial.referee.forgetEndsThatNoBankShowed();
     world.coordinators.forEach(Host::start);
+  }
+
+  void keepBackup() {
+    trial.checkRecovered(trial.checkRunEnds());
+    backups.add(world.ledger.backUp());
+  }
+
+  /** The whole runbook with any of the backups, while the banks' loaders go on. */
+  void loseAndRestoreUnderLoad() {
+    sim.runFor(LINK_TIME);
+    Schema inForce = inForce();
+    lost = true;
+    List<CompletableFuture<?>> loads =
+        trial.loaders.stream().<CompletableFuture<?>>map(this::keepLoading).toList();
+    sim.runFor(sim.millis(0, 5000));
+    loseAndRestore(sim.pick(backups));
+    trial.referee.forgetSnapshotsNotIn(ledgers().getFirst());
+    sim.mark(inForce().equals(inForce) ? "hub restored" : "hub restored to an older schema");
+    for (Site site : world.sites) {
+      var loadsUnder =
+          trial.obtain("the schema", () -> site.client(trial.driver).columns().inForce());
+      sim.check(loadsUnder.equals(inForce), "A restore changed the schema of %s", site.name);
+    }
+    lost = false;
+    trial.finish("the loads", loads);
+    trial.perform("step 3", () -> new SchemaChanges(world, analyst).putInForce(inForce));
+    sim.runFor(LINK_TIME);
+    members().forEach(site -> endDoubt(site, false));
+    change(ChangeSettings.newBuilder().setResume(true));
+    RunRecord next = trial.checkRunEnds();
+    sim.check(!analyst.membership.explains(next), "A run still waits after a restore: %s", next);
+    trial.checkRecovered(next);
+  }
+
+  private CompletableFuture<?> keepLoading(Loader loader) {
+    return trial.fork(
+        () -> {
+          while (lost) {
+            loader.act();
+            trial.driver.sleep(sim.millis(0, 10_000));
+          }
+        });
+  }
+
+  private Schema inForce() {
+    var versions =
+        Schemas.orFirst(
+            ledgers().getFirst().status().getSchemasList(), world.plan.schema().toMessage());
+    return Schema.from(
+        Schemas.find(versions, SchemaVersion.State.IN_FORCE).orElseThrow().getSchema());
   }
 
   /** Steps 1 and 2 of "Restoring the ledger". */

@@ -21,8 +21,11 @@ record Plan(
     OptionalLong cap) {
 
   static Plan draw(Simulation sim) {
+    return draw(sim, sim.pick(List.of(1, 2, 2, 3, 3, 4)));
+  }
+
+  static Plan draw(Simulation sim, int banks) {
     var random = sim.random();
-    int banks = sim.pick(List.of(1, 2, 2, 3, 3, 4));
     // Cell bounds matter only with thousands of records, but brute force is quadratic.
     int size = sim.pick(List.of(8, 40, 40, 150, 150, 150, 400, 400, 400, 6000)) / banks;
     boolean scaled = sim.chance(0.25);

@@ -19,7 +19,12 @@ final class Trial {
     /** The schema changes in the storms. */
     SCHEMAS,
     /** The {@link Runbooks} are followed between the storms. */
-    RUNBOOKS
+    RUNBOOKS,
+    /**
+     * The schema changes too, and after each storm the ledger is restored from an earlier backup.
+     * Most seeds have five banks or more, which answer lazily.
+     */
+    RESTORES
   }
 
   /** How long after the last fault all waiting work must be done, and all copies restored. */
@@ -63,6 +68,11 @@ final class Trial {
 
   static Simulation run(long seed, Kind kind) {
     Simulation sim = new Simulation(seed);
+    if (kind == Kind.RESTORES) {
+      int banks = sim.pick(List.of(2, 3, 5, 5, 6, 7));
+      new Trial(sim, Plan.draw(sim, banks), banks, kind).play(false, false);
+      return sim;
+    }
     Plan plan = Plan.draw(sim);
     int banks = plan.nodes().size();
     boolean changesMembers = banks > 1 && sim.chance(0.3);
@@ -89,6 +99,10 @@ final class Trial {
       if (kind == Kind.RUNBOOKS) {
         analyst.membership.whileMember(unlucky, runbooks::followSome);
       }
+      if (kind == Kind.RESTORES) {
+        finish("the first loads", work);
+        runbooks.hub.keepBackup();
+      }
       boolean inStorm = losesABank && sim.chance(0.5);
       if (inStorm) {
         disasters.keepImage();
@@ -105,7 +119,7 @@ final class Trial {
       if (changesMembers) {
         employ(work, analyst.process(), analyst.membership::change);
       }
-      if (kind == Kind.SCHEMAS) {
+      if (kind == Kind.SCHEMAS || kind == Kind.RESTORES) {
         employ(work, analyst.process(), new SchemaChanges(world, analyst)::act);
       }
       if (kind == Kind.RUNBOOKS) {
@@ -144,6 +158,9 @@ final class Trial {
       sim.check(!analyst.membership.explains(last), "A run still waits for a bank: %s", last);
       nemesis.mend();
       checkRecovered(last);
+      if (kind == Kind.RESTORES) {
+        runbooks.hub.loseAndRestoreUnderLoad();
+      }
     }
     if (world.plan.shape() == Shape.NICHES) {
       new WornGroups(this).play();
