@@ -133,6 +133,32 @@ def test_a_colleagues_verdict_is_a_conflict(connect: Connect) -> None:
         bank.judge(pd.DataFrame({"id": [17], "verdict": "fraud"}))
 
 
+@pytest.mark.parametrize(
+    ("first", "kind"),
+    [
+        (httpx.ReadError("lost"), aloof.Unavailable),
+        (httpx.Response(503), aloof.Unavailable),
+        (httpx.ConnectError("down"), aloof.Conflict),
+        (httpx.Response(429), aloof.Conflict),
+    ],
+)
+def test_a_conflict_follows_no_try_that_may_have_saved(
+    connect: Connect, first: Exception | httpx.Response, kind: type[aloof.AloofError]
+) -> None:
+    def gateway(request: httpx.Request) -> httpx.Response:
+        if request.url.host == "b.invalid":
+            return httpx.Response(412, json={"error": "Nothing was changed."})
+        if isinstance(first, Exception):
+            raise first
+        return first
+
+    case = pd.Series({"run": "1", "attribute": "card", "value": "7", "etag": "e"})
+    with pytest.raises(kind):
+        connect(gateway).judge_case(case, "fraud")
+    with pytest.raises(kind):
+        connect(gateway).judge(pd.DataFrame({"id": ["1"], "verdict": ["fraud"]}))
+
+
 def test_a_deletion_takes_options_but_no_bytes_or_mask(connect: Connect) -> None:
     bank = connect(lambda request: ok(key=request.url.params.get("verbatimIds")))
     assert bank.delete(["4711.0"], verbatim_ids=True)["key"] == "true"

@@ -28,6 +28,12 @@ class AdviceTest {
   }
 
   @Test
+  void onlyTheOperatorCanUseAGrantBesideASchedule() {
+    String advice = Advice.allowance("a", RunAccount.newBuilder().setAgreed(true).build(), run);
+    assertTrue(advice.contains("only the consortium's operator"), advice);
+  }
+
+  @Test
   void aBatchOfScoresMayBeTooLargeThoughNoneIsUsed() {
     RunRecord batch =
         run.toBuilder()

@@ -118,7 +118,8 @@ class CsvLinesTest {
   @ValueSource(strings = {"key_1,2024,b", "key_1,y,0.5"})
   void orWithANumberForAName(String header) throws IOException {
     String text = "id,a,b\n1,2,3\n" + header + "\n2,4,5\n";
-    assertRefused("line 3: a second header", () -> withRejects(TEXT, text));
+    assertRefused("line 3: the value of", () -> withRejects(TEXT, text));
+    assertRefused("a second header", () -> withRejects(TEXT, text));
     assertEquals(RECORDS, withRejects(TEXT, text, "singleHeader", ""));
     assertEquals(RECORDS, withRejects(TEXT, "id,a,b\n1,2,3\n2,4,5\n" + header + "\n"));
   }
@@ -143,7 +144,8 @@ class CsvLinesTest {
   @Test
   void aBadRowThatCanHeadNoColumnsNeedsNoDeclaration() throws IOException {
     String text = "id,a,b\n1,2,3\n7,,NULL\n8,1,n/k\nn/k,1,\n2,4,5\nPrinted on Monday\n";
-    assertRefused("line 4: a second header", () -> withRejects(TEXT, text));
+    assertRefused("line 4: the value of 'b'", () -> withRejects(TEXT, text));
+    assertRefused("--single-header", () -> withRejects(TEXT, text));
     assertEquals(RECORDS, withRejects(TEXT, text.replace("1,n/k", "1,?")));
     assertEquals(RECORDS, withRejects(AB, text + "9,n/k,n/k\n"));
   }

@@ -51,6 +51,20 @@ class FormsPageTest extends OneBankPages {
   }
 
   @Test
+  void anUnconfirmedRevocationCanBeRepeatedAfterAReload() {
+    String id = admin.issue("Lee", "analyst").get("/v1/me").ok().at("/account/id").asString();
+    visit(admin, "admin", "access");
+    browser.loseNextAnswer();
+    browser.click("#revoke-" + id);
+    browser.confirm();
+    browser.shows("#tokens tr", "Lee", "Repeat");
+    browser.reload();
+    browser.shows("#tokens tr", "Lee", "Revoked", "Not confirmed");
+    browser.click("#tokens button", "Repeat");
+    browser.lists("#tokens .notice", List.of());
+  }
+
+  @Test
   void aColleaguesChangeToAnotherSettingIsKept() {
     visit(admin, "admin", "privacy");
     browser.type("#policy-cap", "7000");

@@ -14,6 +14,7 @@ import org.openqa.selenium.Keys;
 /** The Loads section says no more than is confirmed, and nothing that has ceased to be true. */
 class LoadsPageTest extends OneBankPages {
   private static final String NEWEST = "#loads tbody tr:first-child";
+  private static final String LIST = "*/v1/loads?offset=*";
 
   private static void choose(String id, double amount) throws IOException {
     String text = Cards.csv(Map.of(id, Cards.paying(amount)));
@@ -34,11 +35,13 @@ class LoadsPageTest extends OneBankPages {
       choose("unconfirmed", 5);
       browser.click("#load");
       browser.shows(NEWEST, "unconfirmed.csv", "Not confirmed");
+      browser.shows("#upload-outcome", "Repeat it");
       browser.click("#undo-" + position);
       browser.confirm();
       browser.shows(NEWEST, "position " + position, "Not confirmed");
       browser.shows("#loads tbody tr:nth-child(3)", "Undo not confirmed");
       browser.shows("#loads [role=alert]", "not confirmed");
+      browser.shows(".repeat-undo");
       browser.screenshot("loads-unconfirmed");
       browser.checkSound();
       var listed = cluster.run("loads", "--bank", "bank-01", "--json").ok().json().path("loads");
@@ -50,11 +53,69 @@ class LoadsPageTest extends OneBankPages {
     } finally {
       cluster.up();
     }
-    browser.click(".repeat-undo");
-    browser.shows("#loads .notice", "already undone");
     browser.shows("#loads tbody tr:nth-child(3)", "Undone");
     browser.shows("#loads tbody tr:nth-child(2)", "Acknowledged");
     assertFalse(browser.texts("#loads").getFirst().contains("ot confirmed"));
+    browser.shows("#upload-outcome", "Acknowledged");
+    assertFalse(browser.texts("#upload-outcome").getFirst().contains("Repeat it"));
+  }
+
+  @Test
+  void anUnansweredUndoCanBeRepeated() {
+    long position = load("undone-unheard");
+    visit(admin, "admin", "loads");
+    browser.shows("#undo-" + position);
+    browser.block(LIST);
+    browser.loseNextAnswer();
+    browser.click("#undo-" + position);
+    browser.confirm();
+    browser.click(".repeat-undo");
+    browser.shows("#loads .notice", "already undone");
+  }
+
+  @Test
+  void anUnansweredUploadKeepsItsKeyAndItsNoticeThroughOthers() throws IOException {
+    long before = load("before");
+    visit(admin, "admin", "loads");
+    browser.shows("#undo-" + before);
+    browser.block(LIST);
+    for (String id : List.of("early", "late")) {
+      choose(id, 1);
+      browser.loseNextAnswer();
+      browser.click("#load");
+      browser.shows("#upload-outcome .warn", "Not confirmed", id + ".csv");
+    }
+    browser.click("#check");
+    browser.shows("#upload-outcome", "can be loaded", "early.csv may", "late.csv may");
+    browser.screenshot("uploads-unconfirmed");
+    Cards.load(cluster, "bank-01", Map.of("early", Cards.paying(2)));
+    browser.block();
+    browser.shows("#undo-" + loads().at("/0/position"));
+    choose("early", 1);
+    browser.click("#load");
+    browser.shows("#upload-outcome", "The earlier attempt had succeeded");
+    assertEquals(2, admin.get("/v1/record?id=early").ok().at("/features/amount").asDouble());
+  }
+
+  @Test
+  void whatIsAcceptedForOneFileIsNotForTheNext() throws IOException {
+    visit(admin, "admin", "loads");
+    browser.click("#acceptDrift");
+    choose("drifting", 1);
+    browser.click("#acceptStripping");
+    browser.click("#strict");
+    assertEquals(3, browser.texts("#upload :checked").size());
+    choose("steady", 1);
+    assertEquals(1, browser.texts("#upload :checked").size());
+    assertEquals(1, browser.texts("#strict:checked").size());
+  }
+
+  @Test
+  void aKeepRuleOffersNoUndo() {
+    cluster.run("expire", "--bank", "bank-01", "--keep", "3000d").ok();
+    visit(admin, "admin", "loads");
+    browser.shows(NEWEST, "keep rule");
+    assertEquals(List.of(), browser.texts(NEWEST + " button"));
   }
 
   @Test
@@ -128,7 +189,7 @@ class LoadsPageTest extends OneBankPages {
     choose("once", 8);
     browser.loseNextAnswer();
     browser.click("#load");
-    browser.shows("#upload-outcome", "Not confirmed");
+    browser.shows("#upload-outcome", "Acknowledged", "once.csv");
     browser.click("#undo-" + position);
     browser.confirm();
     browser.shows("#loads .notice", "Undone");

@@ -311,7 +311,7 @@ class MishapsPageTest extends OneBankPages {
     browser.click("#verbatimIds");
     browser.loseNextAnswer();
     browser.click("#load");
-    browser.shows("#upload-outcome", "does not answer");
+    browser.shows("#upload-outcome", "Acknowledged");
     loseTouch();
     browser.continueAt(otherGateway);
     browser.type("#file", file.toString());

@@ -181,12 +181,12 @@ class PageTest {
     browser.click("#multiline");
     browser.loseNextAnswer();
     browser.click("#load");
-    browser.shows("#upload-outcome", "does not answer");
+    browser.shows("#upload-outcome", "Acknowledged");
     browser.click("#load");
     browser.shows("#upload-outcome .warn", "Nothing changed now", "position 3");
     browser.loseNextAnswer();
     browser.click("#load");
-    browser.shows("#upload-outcome", "does not answer");
+    browser.shows("#upload-outcome", "Acknowledged");
     browser.click("#undo-4");
     browser.confirm();
     browser.shows("#loads .warn", "0 rows restored", "undo that load too");

@@ -105,7 +105,9 @@ class OpenIdProviderTest {
       case "/info" -> userInfo.accept(response);
       case "/token" -> {
         String login = request.headers().get(HeaderNames.AUTHORIZATION).get();
-        if (ClientSecretBasic.parse(login).getClientSecret().getValue().equals(secret)) {
+        if (secret.isEmpty()) {
+          response.status(500).send("Oops");
+        } else if (ClientSecretBasic.parse(login).getClientSecret().getValue().equals(secret)) {
           json(
               response,
               Map.of("access_token", "a", "token_type", "bearer", "id_token", sign(idClaims, key)));
@@ -220,6 +222,13 @@ class OpenIdProviderTest {
     assertTrue(refusal(Map.of("groups", List.of("/staff/fraud"))).contains("[/staff/fraud]"));
     config = config.toBuilder().setGroupsClaim("realm_access.roles").build();
     assertEquals(analyst("u1"), signIn(nested));
+  }
+
+  @Test
+  void aFailureWithoutACodeIsNamedByItsStatus() {
+    secret = "";
+    String message = String.valueOf(assertThrows(Problem.class, () -> signIn(NAMED)).getMessage());
+    assertTrue(message.contains("status 500"), message);
   }
 
   @Test

@@ -1,0 +1,344 @@
+package aloof.web;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.testing.Eventually;
+import aloof.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A bank with attributes and pseudonyms, and two lists that no schedule asked for. Run 1 lists the
+ * records 100 to 139, four for each of the merchants m25 to m34. Run 2 is that of a day, whose
+ * records are 0 to 39.
+ */
+@Tag("long")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CasesPageTest {
+  private static final String DAY = "day:since=2027-01-05,until=2027-01-06,top=8,per-bank=20";
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static Browser browser;
+  private static Http admin;
+  private static Http bo;
+
+  @BeforeAll
+  static void start() throws IOException {
+    Path schema =
+        Files.writeString(
+            folder.resolve("schema.json"),
+            "{\"features\": [\"x\", \"y\"], \"attributes\": [\"card\", \"merchant\", \"channel\"]}");
+    cluster = TestCluster.start(folder, 2, 1, "--schema", schema);
+    browser = new Browser(folder);
+    cluster.run("pseudonyms", "--bank", "bank-01", "--on").ok();
+    load("bank-01", 0);
+    load("bank-02", 1000);
+    cluster.run("run", "--question", "all:top=40", "--question", DAY + ",neighbors-before=0").ok();
+    admin = Http.admin(cluster, "bank-01");
+    bo = admin.issue("Bo", "analyst");
+  }
+
+  private static void load(String bank, int first) throws IOException {
+    var csv = new StringBuilder("id,at,x,y,card,merchant,channel\n");
+    for (int id = first; id < first + 200; id++) {
+      csv.append(
+          "%d,%sT10:00:00Z,%d,%d,4000 0000 0000 %04d,m%d,card not present\n"
+              .formatted(
+                  id,
+                  id < 40 ? "2027-01-05" : "2026-12-01",
+                  id >= 100 && id < 140 ? 100 * id : id % 23,
+                  id % 17,
+                  id,
+                  id / 4));
+    }
+    Path file = Files.writeString(folder.resolve(bank + ".csv"), csv);
+    cluster.run("ingest", "--bank", bank, "--time-column", "at", file).ok();
+  }
+
+  @AfterAll
+  static void stop() {
+    try (var _ = cluster;
+        var _ = browser) {}
+  }
+
+  @AfterEach
+  void forget() {
+    browser.block();
+    browser.forget();
+    browser.resize(1440, 1000);
+  }
+
+  private static void visit(String place) {
+    browser.signIn(admin, "admin");
+    browser.driver.get(admin.origin() + "/#" + place);
+  }
+
+  private static void openCase(int merchant) {
+    visit("list/1?attribute=merchant&value=m" + merchant);
+    browser.shows("#case", "4 listed records");
+  }
+
+  private static JsonNode verdict(Object id) {
+    return admin.get("/v1/verdicts/record?id=" + id).ok().path("verdict");
+  }
+
+  private static void judge(Object id, String kind, String note) {
+    bo.change("PUT", "/v1/verdicts?id=" + id, Map.of("verdict", kind, "note", note)).ok();
+  }
+
+  private static List<String> daysOwnList() {
+    return admin
+        .get("/v1/results/2/review?bank=bank-01")
+        .ok()
+        .path("rows")
+        .valueStream()
+        .map(row -> row.path("id").asString())
+        .toList();
+  }
+
+  @Test
+  @Order(1)
+  void aCasesNoteAndASearchGoOnAtTheirCursorsAfterAReload() {
+    openCase(25);
+    browser.click("#rows a", "100");
+    browser.type("#case-note", "looks ");
+    browser.reload();
+    browser.holds("#case-note", "looks ");
+    browser.press("fine");
+    browser.holds("#case-note", "looks fine");
+
+    browser.driver.get(admin.origin() + "/#list/1?by=merchant&id=100");
+    browser.type("#find-case", "the ");
+    browser.reload();
+    browser.shows("[aria-label=Cases]");
+    browser.press("florist");
+    browser.holds("#find-case", "the florist");
+    assertTrue(verdict(100).isMissingNode());
+  }
+
+  @Test
+  @Order(1)
+  void aCasesRefusedVerdictStaysInViewAfterSheHasLeft() throws IOException {
+    openCase(26);
+    browser.stall("cases", "PUT");
+    browser.type("#case-note", "mine");
+    browser.click("#case-fraud");
+    browser.click("#leave-case");
+    judge(104, "benign", "");
+    browser.unstall();
+    browser.shows("#unsaved", "Not saved", "m26");
+    browser.click("#unsaved button");
+    browser.shows("#case", "Not saved", "not seen");
+    browser.holds("#case-note", "mine");
+    browser.screenshot("case-not-saved");
+    browser.checkSound();
+    assertTrue(verdict(105).isMissingNode());
+  }
+
+  @Test
+  @Order(1)
+  void aCasesUnconfirmedVerdictOutlastsAReloadAndIsSentAgain() {
+    openCase(28);
+    browser.block("*/cases*");
+    browser.type("#case-note", "a ring");
+    browser.click("#case-fraud");
+    browser.shows("#case", "Not confirmed");
+    browser.reload();
+    browser.shows("#unsaved", "Not confirmed", "m28");
+    browser.block();
+    browser.shows("#saved", "Fraud", "m28");
+    assertEquals("a ring", verdict(115).path("note").asString());
+    browser.holds("#case-note", "");
+  }
+
+  @Test
+  @Order(1)
+  void undoAfterACaseLeavesTheRecordBeforeAlone() {
+    openCase(29);
+    browser.type("#find-id", "139", Keys.ENTER);
+    browser.shows("#record h2", "139");
+    browser.press("b");
+    browser.shows("#saved", "139");
+    browser.click("#case-fraud");
+    Eventually.holds("the case's verdict", () -> verdict(116).has("by"));
+    browser.press("u");
+    browser.shows("#not-undone", "m29");
+    assertEquals("benign", verdict(139).path("verdict").asString());
+  }
+
+  @Test
+  @Order(1)
+  void thePromptNamesTheNotesThatACasesVerdictReplaces() {
+    judge(120, "fraud", "stolen");
+    judge(121, "fraud", "");
+    openCase(30);
+    browser.click("#case-benign");
+    String prompt = browser.decline();
+    assertTrue(prompt.contains("2 records") && prompt.contains("1 note by Bo"), prompt);
+    assertEquals("stolen", verdict(120).path("note").asString());
+  }
+
+  @Test
+  @Order(1)
+  void undoPutsNoColleaguesVerdictUnderHerName() {
+    judge(124, "fraud", "his words");
+    visit("list/1?id=124");
+    browser.shows("#verdict", "his words");
+    browser.press("br");
+    browser.shows("#saved", "Benign");
+    browser.press("u");
+    browser.shows("#not-undone", "124", "Bo");
+    assertEquals("benign", verdict(124).path("verdict").asString());
+  }
+
+  @Test
+  @Order(1)
+  void filtersThatNoCaseCanPassShowTheirRows() {
+    for (String filter : List.of("bank=bank-02", "change=dropped")) {
+      visit("list/1?by=merchant&" + filter);
+      browser.shows("#rows", "No record matches");
+      browser.choose("#group-by", "merchant");
+      browser.shows("[aria-label=Cases]", "m25");
+      browser.forget();
+    }
+  }
+
+  @Test
+  @Order(1)
+  void aCardsLastDigitsShowAtEveryWidth() {
+    openCase(25);
+    String seen =
+        """
+        const cell = document.querySelector('#rows td.attribute a');
+        const text = cell.querySelector('bdi').firstChild;
+        const last = new Range();
+        last.setStart(text, text.length - 4);
+        last.setEnd(text, text.length);
+        const [box, digits] = [cell, last].map(each => each.getBoundingClientRect());
+        return digits.left >= box.left && digits.right <= box.right + 1;
+        """;
+    browser.shows("#rows td.attribute", "4000");
+    for (int width : new int[] {1280, 1440, 1920, 2560}) {
+      browser.resize(width, 900);
+      browser.screenshot("cards-" + width);
+      assertEquals(true, browser.driver.executeScript(seen), "at " + width);
+    }
+  }
+
+  @Test
+  @Order(1)
+  void listsThatWereAskedTogetherHaveTabsAndNameEachOther() {
+    visit("list");
+    browser.lists(".desk > .tabs a", List.of("full", "day"));
+    browser.shows("#headline", "Top 8 of 40");
+    browser.driver.get(admin.origin() + "/#runs/1");
+    browser.click("#group a", "Run 2");
+    browser.click("#run a", "Open its list");
+    browser.shows(".desk > .tabs [aria-current]", "day");
+    browser.lists("#notices .notice", List.of());
+  }
+
+  @Test
+  @Order(1)
+  void outcomesCountTheOwnListAndAJudgedRecordHasItsPlace() throws IOException {
+    List<String> own = daysOwnList();
+    for (int place = 0; place < 20; place++) {
+      judge(own.get(place), place % 2 == 0 ? "fraud" : "benign", "");
+    }
+    visit("outcomes/2");
+    browser.shows("#outcomes", "Judged\n20", "50% of those judged");
+    browser.shows("#by-rank tr:last-child", "Own list", "12");
+    browser.click("nav a", "Verdicts");
+    browser.click("nav a", "Outcomes");
+    browser.shows("#outcomes", "Judged\n20");
+    browser.driver.get(admin.origin() + "/#verdicts?id=" + own.get(7));
+    browser.shows("#record", "Rank 8", "day");
+    browser.lists("#score", List.of());
+    browser.screenshot("judged-place");
+    browser.checkSound();
+  }
+
+  @Test
+  @Order(1)
+  void aListAgainstOlderRecordsOffersNoScoreOfAnotherQuestion() {
+    visit("list/2?id=50");
+    browser.shows("#pooled-score", "older");
+    browser.lists("#score", List.of());
+  }
+
+  @Test
+  @Order(1)
+  void aRecordsPanelSaysThatItsAttributesAreStillToCome() {
+    visit("runs");
+    browser.rewriteAnswers("\"details\":\"ready\"", "\"details\":\"pending\"");
+    browser.driver.get(admin.origin() + "/#list/1?id=100");
+    browser.shows("#record", "time and attributes are still to come");
+    browser.shows("#rows", "attributes are still to come");
+  }
+
+  @Test
+  @Order(1)
+  void aPseudonymThatLeftIsKnownToHaveLeft() {
+    JsonNode first = admin.get("/v1/results/1/review").ok().at("/rows/0");
+    String pseudonym = first.path("pseudonym").asString();
+    String printed = cluster.run("disclosures", "--bank", "bank-01", "--id=" + pseudonym).ok().out();
+    assertTrue(printed.contains("has left bank-01"), printed);
+    visit("privacy");
+    browser.type("#left-id", pseudonym, Keys.ENTER);
+    browser.shows("#left-outcome", "Yes", first.path("id").asString());
+  }
+
+  @Test
+  @Order(1)
+  void agreeingToFewerForEachBankLowersTheAgreement() {
+    visit("privacy");
+    browser.shows("#agreed", "100 for each bank");
+    browser.type("#agree-hours", "25");
+    browser.type("#agree-per-bank", "30", Keys.ENTER);
+    assertTrue(browser.decline().contains("100"));
+    browser.click("#agree");
+    browser.confirm();
+    browser.shows("#agreed", "30 for each bank");
+    assertFalse(browser.texts("#agreed").getFirst().contains("100 for each bank"));
+  }
+
+  @Test
+  @Order(2)
+  void cancellingOneRunOfAGroupTellsOfTheOthers() {
+    cluster.kill("bank-02-node-01");
+    var questions = List.of(Map.of("name", "few", "top", 3), Map.of("name", "many", "top", 9));
+    JsonNode run = admin.send("POST", "/v1/runs", Map.of("questions", questions)).is(202).json();
+    visit("runs/" + run.path("run").asString());
+    browser.click("#cancel");
+    browser.confirm();
+    browser.shows("#run", "Cancelled", "Run 4", "goes on");
+    admin.send("POST", "/v1/runs/4/cancel", "").ok();
+  }
+
+  @Test
+  @Order(3)
+  void outcomesNameALostOwnList() {
+    cluster.wipe("bank-01-node-01");
+    cluster.up();
+    Eventually.holds("the history", () -> admin.get("/v1/results/2").status() == 200);
+    visit("outcomes/2");
+    browser.shows("#outcomes", "lost its own list of run 2");
+  }
+}
