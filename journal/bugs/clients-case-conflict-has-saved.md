@@ -1,8 +1,13 @@
-# `judge_case` reports a conflict after it has saved
+# `judge_case` reported a conflict after it had saved
 
-Open. The client tester, a model, dropped the answer to a case's verdict, and had a colleague judge one of its records before the client's retry.
-The call raised `Conflict`, "nothing was changed", while 11 of the 12 records had its verdict.
+**Found by** the client tester, a model.
 
-`_http.py` raises a retry's refusal although an earlier try went unanswered. The request has no key, so `CaseApi` knows a repeat only while all its verdicts stand.
+**Showed as** A case's answer was dropped, and a colleague judged one of its records before the retry. The call raised `Conflict`, "nothing was changed", while 11 of the 12 records had its verdict.
 
-The planned fix is to raise `Unavailable` for any refusal of an unkeyed write that follows an unanswered try. It has no test yet.
+**Cause** The client raised a retry's refusal although an earlier try went unanswered. Without a key, the bank knows a repeat only while all its verdicts stand.
+
+**Fix** After a try that may have acted, the refusal of a write without a key raises `Unavailable`, and so does a 401 or 403 of any write. A refused connection and a 429 can't have acted. The page says the same of a case.
+
+**Test** `test_a_conflict_follows_no_try_that_may_have_saved`.
+
+**Cost** A true conflict after a lost request or a 503 is `Unavailable` too. Its `status` is still the refusal's.

@@ -85,6 +85,7 @@ class Gateways:
         """Returns the answer's JSON. Every try has the same key and etag, so it acts only once."""
         give_up_at = None
         at = self._first
+        may_have_acted = False
         while True:
             pause = _PAUSE_SECONDS
             origin = self._origins[at]
@@ -103,10 +104,15 @@ class Gateways:
                 )
             except httpx.TransportError as cause:
                 error: AloofError = Unavailable(f"{origin} does not answer: {cause}")
+                may_have_acted |= not isinstance(cause, (httpx.ConnectError, httpx.ConnectTimeout))
             else:
                 if answer.is_success:
                     return answer.json()
                 error = _error(answer)
+                if isinstance(error, Refused) and may_have_acted and _hides_a_change(answer):
+                    doubt = "An earlier try got no answer and may have acted. The next was refused."
+                    raise Unavailable(f"{doubt} {error}", error.status) from error
+                may_have_acted |= answer.is_server_error
                 if answer.headers.get("Retry-After", "").isdigit():
                     pause = float(answer.headers["Retry-After"])
             give_up_at = give_up_at or time.monotonic() + self._patience
@@ -136,6 +142,13 @@ class Gateways:
 
 def _given(values: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in values.items() if value is not None}
+
+
+def _hides_a_change(refusal: httpx.Response) -> bool:
+    """Only by a key does the bank know a repeat whose change has been overruled since."""
+    request = refusal.request
+    unheard = refusal.status_code in (httpx.codes.UNAUTHORIZED, httpx.codes.FORBIDDEN)
+    return request.method != "GET" and (unheard or "key" not in request.url.params)
 
 
 def _error(answer: httpx.Response) -> AloofError:

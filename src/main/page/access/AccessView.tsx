@@ -2,12 +2,13 @@ import { call } from '../api/client';
 import { useAction, useApi } from '../api/queries';
 import { me } from '../api/session';
 import type { Schemas } from '../api/types';
+import { unansweredChanges } from '../api/unanswered';
 import { useConnection } from '../shell/connection';
 import { useOffset } from '../shell/place';
 import { hoursBetween, time } from '../ui/format';
 import { Failure } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
-import { Card, Chip, Id, Typed } from '../ui/parts';
+import { Card, Chip, Id, Notice, Typed } from '../ui/parts';
 import { type Column, Pager, Table } from '../ui/Table';
 import { Issuer } from './Issuer';
 
@@ -33,10 +34,34 @@ export function AccessView() {
   );
 }
 
+const revocations = unansweredChanges<string>('revocation', (token) => token);
+
 function Tokens() {
   const { now } = useConnection().status;
   const query = useApi('GET /v1/tokens', {});
-  const revoke = useAction((token: string) => call('DELETE /v1/tokens/{token}', { path: { token } }), 'GET /v1/tokens');
+  const revoke = useAction(
+    (token: string) => revocations.send(token, () => call('DELETE /v1/tokens/{token}', { path: { token } })),
+    'GET /v1/tokens',
+  );
+  const unconfirmed = revocations.use();
+
+  function outcome({ id, revokedAt }: Account) {
+    const last = revoke.variables === id;
+    if (last && revoke.isPending) return revokedAt && <small> Waiting for the coordinators.</small>;
+    return (
+      <>
+        {last && <Failure text={revoke.error?.message} />}
+        {unconfirmed.includes(id) && (
+          <Notice tone="warn" title="Not confirmed.">
+            {revokedAt ? 'Until the coordinators have it, a restore could bring the token back.' : 'It may still work.'}{' '}
+            <button type="button" className="link" onClick={() => revoke.mutate(id)}>
+              Repeat
+            </button>
+          </Notice>
+        )}
+      </>
+    );
+  }
 
   function state({ id, name, roles, expiresAt, revokedAt, revokedBy }: Account) {
     if (revokedAt)
@@ -46,15 +71,6 @@ function Tokens() {
           <small>
             {time(revokedAt)} by <Typed>{revokedBy}</Typed>
           </small>
-          {revoke.variables === id && revoke.isPending && <small> Waiting for the coordinators.</small>}
-          {revoke.variables === id && revoke.error && (
-            <>
-              <Failure text={revoke.error.message} />
-              <button type="button" className="link" onClick={() => revoke.mutate(id)}>
-                Repeat
-              </button>
-            </>
-          )}
         </>
       );
     if (expiresAt && hoursBetween(expiresAt, now) >= 0) return <Chip tone="plain">Expired</Chip>;
@@ -71,7 +87,6 @@ function Tokens() {
             Revoke
           </button>
         )}
-        {revoke.variables === id && <Failure text={revoke.error?.message} />}
       </>
     );
   }
@@ -98,7 +113,15 @@ function Tokens() {
                   ),
               ],
               ['Expires', ({ expiresAt }) => (expiresAt ? time(expiresAt) : 'Never')],
-              ['State', state],
+              [
+                'State',
+                (token) => (
+                  <>
+                    {state(token)}
+                    {outcome(token)}
+                  </>
+                ),
+              ],
             ]}
           />
         )}

@@ -1,30 +1,48 @@
-import { hasStatus } from './client';
+import { hasStatus, isUnanswered } from './client';
 import { store } from './store';
 
+interface Request<What> {
+  what: What;
+  key: string;
+  etag?: string;
+  /** Another request has followed it. */
+  earlier?: boolean;
+}
+
+interface Rules<What> {
+  /** A request repeats one with the same subject. */
+  subjectOf?: (what: What) => unknown;
+  /** Whether a repeat's refusal shows that its key is of no more use. */
+  isSpent?: (error: Error, key: string) => boolean;
+}
+
 /** A kind of change that is asked for again under the same key after a lost answer, so that it can't be doubled. */
-export function keyedChange<What>(kind: string) {
-  const last = store<{ what: What; key: string; etag?: string } | null>(null, `unanswered.${kind}`);
+export function keyedChange<What>(kind: string, rules: Rules<What> = {}) {
+  const { subjectOf = (what) => what, isSpent = (error) => hasStatus(error, 400) } = rules;
+  const open = store<Request<What>[]>([], `keyed.${kind}`);
+  const find = (what: What) =>
+    open.get().find((each) => JSON.stringify(subjectOf(each.what)) === JSON.stringify(subjectOf(what)));
+  const without = (key?: string) => open.get().filter((each) => each.key !== key);
+  /** Then the same request means something new. */
+  const forget = (key?: string) => open.set(without(key));
   return {
+    /** All requests whose outcomes are not known. */
+    use: open.use,
+    find,
+    forget,
     /** The last request, while its outcome is not known. Its form starts from it. */
-    unanswered: () => last.get()?.what,
-    /** Once a key's change is taken back, the same request means something new. Returns whether it was the last. */
-    forget(key: string) {
-      const wasLast = last.get()?.key === key;
-      if (wasLast) last.set(null);
-      return wasLast;
-    },
+    unanswered: () => open.get().find((each) => !each.earlier)?.what,
     /** A repeat also keeps its first etag, so that it overrules nothing that came in between. */
     async once<T>(what: What, change: (key: string, etag?: string) => Promise<T>, seen?: string) {
-      const before = last.get();
-      const retried = !!before && JSON.stringify(before.what) === JSON.stringify(what);
-      const { key, etag } = retried ? before : { key: crypto.randomUUID(), etag: seen };
-      last.set({ what, key, etag });
+      const before = find(what);
+      const { key, etag } = before ?? { key: crypto.randomUUID(), etag: seen };
+      open.set([...without(key).map((each) => ({ ...each, earlier: true })), { what, key, etag }]);
       try {
         const result = await change(key, etag);
-        last.set(null);
-        return { result, retried };
+        forget(key);
+        return { result, retried: !!before };
       } catch (error) {
-        if (hasStatus(error, 400) || hasStatus(error, 412)) last.set(null);
+        if (before ? isSpent(error as Error, key) : !isUnanswered(error)) forget(key);
         throw error;
       }
     },

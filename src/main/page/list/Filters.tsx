@@ -1,8 +1,11 @@
+import { useRef } from 'react';
 import { download } from '../api/client';
 import { useAction } from '../api/queries';
 import { me } from '../api/session';
+import { store } from '../api/store';
 import type { Schemas } from '../api/types';
 import { CHANGES, VERDICT_OPTIONS } from '../record/labels';
+import { leaveField, useCursor } from '../shell/cursor';
 import { adjust, type Params, usePlace } from '../shell/place';
 import { count } from '../ui/format';
 import { Failure, Field, Form, Select } from '../ui/forms';
@@ -18,6 +21,15 @@ export type Filter = ReturnType<typeof filterOf>;
 export function filterOf({ bank = me().bank, change = 'listed', verdict = '', attribute = '', value = '' }: Params) {
   return { bank: bank === ALL_BANKS ? '' : bank, change, verdict, attribute, value };
 }
+
+/** Cases are made of the bank's own listed records. Under any other filter, the page shows rows. */
+export const hasCases = ({ bank, change }: Filter) => (!bank || bank === me().bank) && change !== 'dropped';
+
+/** Lifts those other filters. */
+export const forCases = ({ change }: Params) => ({
+  bank: undefined,
+  change: change === 'dropped' ? undefined : change,
+});
 
 export const showAllBanks = () =>
   narrow({ bank: ALL_BANKS, change: undefined, verdict: undefined, by: undefined, ...NO_CASE });
@@ -68,7 +80,8 @@ export function Filters({ filter, review }: { filter: Filter; review: Schemas['R
 }
 
 function CaseFilters({ filter, attributes }: { filter: Filter; attributes: string[] }) {
-  const { by = '' } = usePlace().params;
+  const { params } = usePlace();
+  const by = (hasCases(filter) && params.by) || '';
   if (!attributes.length) return null;
   return (
     <>
@@ -77,7 +90,7 @@ function CaseFilters({ filter, attributes }: { filter: Filter; attributes: strin
         label="Group by"
         value={by}
         options={[['', 'Nothing'], ...attributes.map((name): [string, string] => [name, name])]}
-        onChange={(name) => narrow({ by: name, bank: undefined, ...NO_CASE })}
+        onChange={(name) => narrow({ by: name, ...(name && forCases(params)), ...NO_CASE })}
       />
       {filter.value ? (
         <button
@@ -91,15 +104,39 @@ function CaseFilters({ filter, attributes }: { filter: Filter; attributes: strin
           </span>
         </button>
       ) : (
-        by && (
-          <Form onSubmit={(data) => narrow({ attribute: by, value: String(data.get('value')), bank: undefined })}>
-            <Field label={`Find a ${by}`}>
-              <input id="find-case" name="value" type="search" size={14} required />
-            </Field>
-          </Form>
-        )
+        by && <FindCase by={by} />
       )}
     </>
+  );
+}
+
+/** A value that she has begun to type. */
+const sought = store('', 'sought');
+
+function FindCase({ by }: { by: string }) {
+  const field = useRef<HTMLInputElement>(null);
+  const cursor = useCursor(field);
+  function find(data: FormData) {
+    leaveField(field.current);
+    sought.set('');
+    narrow({ attribute: by, value: String(data.get('value')), bank: undefined });
+  }
+  return (
+    <Form onSubmit={find}>
+      <Field label={`Find a ${by}`}>
+        <input
+          id="find-case"
+          name="value"
+          type="search"
+          size={14}
+          required
+          ref={field}
+          defaultValue={sought.get()}
+          onChange={({ target }) => sought.set(target.value)}
+          {...cursor}
+        />
+      </Field>
+    </Form>
   );
 }
 

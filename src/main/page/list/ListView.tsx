@@ -14,8 +14,9 @@ import { Loaded } from '../ui/Loaded';
 import { Bar, Hint, Key } from '../ui/parts';
 import { ScorePlot } from '../ui/plots';
 import { Pager } from '../ui/Table';
-import { Cases, CaseVerdict } from './Cases';
-import { Exports, Filters, filterOf, showAllBanks } from './Filters';
+import { Cases } from './Cases';
+import { CaseVerdict } from './CaseVerdict';
+import { Exports, Filters, filterOf, hasCases, showAllBanks } from './Filters';
 import { Headline, Notices } from './Headline';
 import { Overview } from './Overview';
 import { QuestionTabs } from './QuestionTabs';
@@ -78,7 +79,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
   const query = useApi(
     'GET /v1/results/{run}/review',
     { path: { run }, query: { ...filter, offset, limit: PAGE } },
-    { paged: true, every: ({ explanations }) => (explanations === 'pending' ? 1000 : 3000) },
+    { paged: true, every: ({ explanations, details }) => ([explanations, details].includes('pending') ? 1000 : 3000) },
   );
   const { data: review, isPlaceholderData: busy } = query;
   const { row, step, leaving, pastEnd, message } = useSteps(
@@ -96,7 +97,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
       </Loaded>
     </>
   );
-  const by = !filter.value && review?.attributes.find((name) => name === params.by);
+  const by = !filter.value && hasCases(filter) && review?.attributes.find((name) => name === params.by);
   const colleaguesOn = usePresence(id);
   useKeys({ j: () => step(false), k: () => step(true) });
   const steps = (
@@ -116,7 +117,14 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
       <div className="panes">
         <section className="card table-pane" id="rows">
           {review && <Filters filter={filter} review={review} />}
-          {filter.value && <CaseVerdict key={`${filter.attribute} ${filter.value}`} run={run} filter={filter} />}
+          {filter.value && hasCases(filter) && (
+            <CaseVerdict
+              key={`${filter.attribute} ${filter.value}`}
+              run={run}
+              attribute={filter.attribute}
+              value={filter.value}
+            />
+          )}
           {by ? (
             <Cases key={by} run={run} by={by} filter={filter} />
           ) : (
@@ -130,6 +138,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
             </button>
           )}
           {review?.lacks && <Hint>{review.lacks}</Hint>}
+          {review?.details === 'pending' && <Hint>The records’ times and attributes are still to come.</Hint>}
           {review?.reason && <Hint>Own-bank scores are not available. {review.reason}</Hint>}
           {review && (
             <footer>
@@ -158,7 +167,13 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
               run={run}
               listed={
                 row &&
-                review && { row, cutoff: review.cutoff, explanations: review.explanations, reason: review.reason }
+                review && {
+                  row,
+                  cutoff: review.cutoff,
+                  explanations: review.explanations,
+                  reason: review.reason,
+                  details: review.details,
+                }
               }
               colleagues={colleaguesOn(id)}
               leaving={leaving}

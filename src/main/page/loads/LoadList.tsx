@@ -1,4 +1,5 @@
-import { call } from '../api/client';
+import { useEffect } from 'react';
+import { call, isUnanswered } from '../api/client';
 import { refresh, useAction, useApi } from '../api/queries';
 import { me } from '../api/session';
 import { unansweredChanges } from '../api/unanswered';
@@ -9,7 +10,7 @@ import { Loaded } from '../ui/Loaded';
 import { Card, Chip, Hint, Id, Notice, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
 import { isOutdated, type Receipt, sentence, standingUndo, tone } from './receipts';
-import { explain, loading, undone, upload } from './upload';
+import { explain, loading, undone } from './upload';
 
 const PAGE = 30;
 const MOST_IN_AN_ANSWER = 1000;
@@ -39,11 +40,11 @@ interface Undo {
 const unanswered = unansweredChanges<Undo>('undo', ({ key }) => key);
 
 async function takeBack(undo: Undo) {
-  if (loading.forget(undo.key)) upload.set(null);
   undone.set(null);
   const receipt = await unanswered.send(undo, () =>
     call('POST /v1/undo', { query: { key: undo.key } }, { ifMatch: undo.etag }),
   );
+  loading.forget(undo.key);
   await refresh('GET /v1/loads');
   undone.set(receipt);
 }
@@ -64,13 +65,17 @@ export function LoadList({ query }: { query: ReturnType<typeof useLoads> }) {
   const [offset, turn] = useOffset();
   const { loads = [], etag } = query.data ?? {};
   const undo = useAction(takeBack, 'GET /v1/loads');
-  const open = unanswered.use();
+  const asked = unanswered.use();
+  const open = asked.filter(({ position }) => !standingUndo(position, loads)?.confirmed);
+  useEffect(() => {
+    for (const each of asked) if (!open.includes(each)) unanswered.forget(each);
+  });
   const receipt = undone.use();
 
-  function action({ key = '', position = 0, undoes }: Receipt) {
+  function action({ key = '', position = 0, undoes, keepRule }: Receipt) {
     if (undoes) return <small>Took back position {count(undoes)}</small>;
     const earlier = standingUndo(position, loads);
-    if (earlier?.confirmed || !me().may('loader')) return null;
+    if (keepRule || earlier?.confirmed || !me().may('loader')) return null;
     const ask = () =>
       confirm(`Take back the load at position ${position}, and restore what it replaced?`) &&
       undo.run({ key, position, etag });
@@ -83,7 +88,7 @@ export function LoadList({ query }: { query: ReturnType<typeof useLoads> }) {
 
   return (
     <Card title="Loads" id="loads">
-      <Failure text={undo.error && explain(undo.error)} />
+      <Failure text={undo.error && (open.length > 0 || !isUnanswered(undo.error)) && explain(undo.error)} />
       {!undo.isPending &&
         open.map((each) => (
           <Notice key={each.key} tone="warn" title="Not confirmed.">

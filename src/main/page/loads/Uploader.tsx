@@ -1,11 +1,12 @@
-import { useEffect, useRef, useState } from 'react';
+import { type ChangeEvent, useEffect, useRef, useState } from 'react';
 import type { Schemas } from '../api/types';
 import { percent } from '../ui/format';
 import { Failure, Field, Form } from '../ui/forms';
 import { reveal } from '../ui/hooks';
-import { Card, Hint, Id, Notice, Typed } from '../ui/parts';
+import { Card, Hint, Id, Typed } from '../ui/parts';
 import { isOutdated, sentence, tone } from './receipts';
-import { loading, type Purpose, progress, type ReadOptions, startUpload, upload } from './upload';
+import { UnansweredUploads } from './UnansweredUploads';
+import { loading, type Purpose, progress, type ReadOptions, startUpload, unansweredUpload, upload } from './upload';
 
 /** Every option that a reader's message can advise, with its label and an example. */
 const TEXTS = {
@@ -68,13 +69,37 @@ function submit(data: FormData, seen?: string) {
     void startUpload(file, purpose, options, seen);
 }
 
+/** A repeat must be read as it was. What she has declared or accepted for one file doesn't hold for another. */
+function fitTo(file: File, { elements }: HTMLFormElement, replacesAnother: boolean) {
+  const field = (name: string) => elements.namedItem(name) as HTMLInputElement;
+  const repeated: Record<string, unknown> | undefined = (
+    unansweredUpload(file, 'load') ?? unansweredUpload(file, 'delete')
+  )?.what.options;
+  if (repeated) {
+    for (const name of Object.keys(TEXTS)) field(name).value = String(repeated[name] ?? '');
+    for (const name of Object.keys(FLAGS)) field(name).checked = !!repeated[name];
+  } else if (replacesAnother) {
+    for (const name of Object.keys(FLAGS)) field(name).checked &&= name === 'strict';
+  }
+}
+
 export function Uploader({ listed }: { listed?: Schemas['Loads'] }) {
   const kept = upload.use();
   const last = kept?.receipt && !kept.receipt.repeated && isOutdated(kept.receipt, listed?.loads ?? []) ? null : kept;
   const sent = progress.use();
   const [unanswered] = useState<Record<string, unknown> | undefined>(() => loading.unanswered()?.options);
   const chooser = useRef<HTMLInputElement>(null);
-  const { receipt, error, changed } = last ?? {};
+  const hasChosen = useRef(false);
+  const loads = listed?.loads ?? [];
+  const { receipt, changed } = last ?? {};
+  const error = loads.some(({ key, confirmed }) => confirmed && key === last?.key) ? undefined : last?.error;
+
+  function choose({ target: { files, form } }: ChangeEvent<HTMLInputElement>) {
+    if (!files?.[0] || !form) return;
+    fitTo(files[0], form, hasChosen.current);
+    hasChosen.current = true;
+  }
+
   useEffect(() => {
     if (changed && chooser.current) chooser.current.value = '';
   }, [changed]);
@@ -83,7 +108,7 @@ export function Uploader({ listed }: { listed?: Schemas['Loads'] }) {
       <Form onSubmit={(data) => submit(data, listed?.etag)}>
         <fieldset className="controls" disabled={sent !== null}>
           <Field label="Parquet or CSV file" wide>
-            <input id="file" name="file" type="file" required ref={chooser} />
+            <input id="file" name="file" type="file" required ref={chooser} onChange={choose} />
           </Field>
           <div className="controls options">
             {Object.entries(TEXTS).map(([name, [label, example]]) => (
@@ -99,7 +124,7 @@ export function Uploader({ listed }: { listed?: Schemas['Loads'] }) {
             ))}
             {Object.entries(FLAGS).map(([name, label]) => (
               <label key={name} className="check">
-                <input id={name} name={name} type="checkbox" defaultChecked={!!unanswered?.[name]} /> {label}
+                <input id={name} name={name} type="checkbox" /> {label}
               </label>
             ))}
           </div>
@@ -142,11 +167,7 @@ export function Uploader({ listed }: { listed?: Schemas['Loads'] }) {
             )
           }
         />
-        {last?.unconfirmed && sent === null && (
-          <Notice tone="warn" title="Not confirmed.">
-            <Id>{last.name}</Id> may have been applied. To be sure, send the same file again: it is applied only once.
-          </Notice>
-        )}
+        {sent === null && <UnansweredUploads loads={loads} />}
       </div>
       <Hint>All or nothing, up to 1 GiB. An id that is already stored is replaced.</Hint>
     </Card>

@@ -13,7 +13,7 @@ export const isOutdated = ({ position }: Receipt, loads: Receipt[]) =>
 
 export function sentence(receipt: Receipt) {
   const { status, repeated, rows, deleted, replaced = 0, position = 0 } = receipt;
-  if (status === 'checked') return `${plural(rows, 'row')} can be loaded. Nothing was stored.`;
+  if (status === 'checked') return `${plural(rows, 'row')} can be loaded. The check itself stores nothing.`;
   if (repeated && receipt.undoes) return `Nothing changed: it was already undone, at position ${count(position)}.`;
   if (repeated)
     return `Nothing changed now. The earlier attempt had succeeded, at position ${count(position)}. Press again to do it anew.`;

@@ -13,8 +13,8 @@ export type Purpose = 'load' | 'check' | 'delete';
 
 interface Upload {
   name: string;
-  /** Whether it may have changed the bank without saying so. */
-  unconfirmed?: boolean;
+  /** Present if it may have changed the bank without saying so. */
+  key?: string;
   receipt?: Receipt;
   error?: string;
   /** The browser will no longer read the file that was chosen. */
@@ -38,8 +38,21 @@ const OVERTAKEN =
 export const explain = (error: Error) =>
   hasStatus(error, 412) && error.message.includes('same records') ? OVERTAKEN : error.message;
 
-/** Loads and deletions. The file is named by its name, size and time. */
-export const loading = keyedChange<{ purpose: Purpose; file: [string, number, number]; options: ReadOptions }>('load');
+interface Sending {
+  purpose: Purpose;
+  name: string;
+  size: number;
+  options: ReadOptions;
+}
+
+/** Loads and deletions. A copy of the file, or other options, make a repeat too: the bank refuses other rows under a used key. */
+export const loading = keyedChange<Sending>('load', {
+  subjectOf: ({ purpose, name, size }) => [purpose, name, size],
+  isSpent: (error, key) => hasStatus(error, 412) || (hasStatus(error, 400) && error.message.includes(key)),
+});
+
+export const unansweredUpload = ({ name, size }: File, purpose: Purpose) =>
+  loading.find({ purpose, name, size, options: {} });
 
 async function send(file: File, purpose: Purpose, options: ReadOptions, seen?: string) {
   const onSent = progress.set;
@@ -51,7 +64,7 @@ async function send(file: File, purpose: Purpose, options: ReadOptions, seen?: s
   const declared = { multiline, quote, singleHeader, idPattern, expectRows, versionColumn, opColumn, versionScope };
   const etag = seen ?? (await call('GET /v1/loads', { query: { limit: 1 } })).etag;
   const { result } = await loading.once(
-    { purpose, file: [name, file.size, file.lastModified], options },
+    { purpose, name, size: file.size, options },
     (key, ifMatch) =>
       purpose === 'load'
         ? call('POST /v1/loads', { query: { ...options, key, name }, body: file }, { onSent, ifMatch })
@@ -70,7 +83,8 @@ export async function startUpload(file: File, purpose: Purpose, options: ReadOpt
   const { token } = session.get();
   const changes = purpose !== 'check';
   let outcome: Partial<Upload>;
-  upload.set({ name: file.name, unconfirmed: changes });
+  const repeats = !!unansweredUpload(file, purpose);
+  upload.set({ name: file.name });
   progress.set(0);
   if (changes) undone.set(null);
   try {
@@ -84,9 +98,11 @@ export async function startUpload(file: File, purpose: Purpose, options: ReadOpt
         () => false,
         () => true,
       );
+    const key = isUnanswered(error) ? unansweredUpload(file, purpose)?.key : undefined;
+    if (changed && !repeats && progress.get() !== 1) loading.forget(key);
     outcome = changed
       ? { changed, error: 'The file has changed since you chose it. Choose it again.' }
-      : { error: explain(error as Error), unconfirmed: changes && isUnanswered(error) };
+      : { error: explain(error as Error), key };
   }
   // Her next change must be based on a list that has this one.
   await refresh('GET /v1/loads');

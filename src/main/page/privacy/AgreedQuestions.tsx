@@ -15,9 +15,13 @@ export const describe = ({ top, neighbors, windowHours, method, perBank, neighbo
   `with ${count(neighbors)} neighbors${lag === undefined ? '' : ` that end up to ${count(lag)} hours before it`}, ` +
   `by ${method === 'classic' ? 'the classic method' : 'the ladder'}`;
 
+const RISK = 'A night that asks this may then end without a list, for all banks.';
+
 interface Consent {
   question: Agreed;
   given: boolean;
+  /** It takes the place of one with more for each bank, which a mere consent would leave in force. */
+  lowers?: boolean;
   /** Of the policy that she saw. */
   revision: number;
 }
@@ -25,9 +29,12 @@ interface Consent {
 const unanswered = unansweredChanges<Consent>('consent', ({ question }) => describe(question));
 
 function send(consent: Consent) {
-  const { question, given, revision } = consent;
+  const { question, given, lowers, revision } = consent;
   return unanswered.send(consent, () =>
-    changePolicy(given ? { agree: [question] } : { withdraw: [question] }, revision),
+    changePolicy(
+      { agree: given ? [question] : undefined, withdraw: !given || lowers ? [question] : undefined },
+      revision,
+    ),
   );
 }
 
@@ -35,9 +42,8 @@ export function AgreedQuestions({ agreed, revision }: { agreed: Agreed[]; revisi
   const change = useAction(send, 'GET /v1/policy', 'GET /v1/policy/changes');
   const open = unanswered.use();
   const withdraw = (question: Agreed) =>
-    confirm(
-      `${describe(question)}. Withdraw your consent? A night that asks this may then end without a list, for all banks.`,
-    ) && change.run({ question, given: false, revision });
+    confirm(`${describe(question)}. Withdraw your consent? ${RISK}`) &&
+    change.run({ question, given: false, revision });
   const agree = (data: FormData) => {
     const question = {
       top: Number(data.get('top')),
@@ -47,7 +53,11 @@ export function AgreedQuestions({ agreed, revision }: { agreed: Agreed[]; revisi
       perBank: numberIn(data, 'perBank'),
       neighborsBeforeHours: numberIn(data, 'lag'),
     };
-    change.run({ question, given: true, revision });
+    const { perBank = 0 } =
+      agreed.find((each) => describe({ ...each, perBank: question.perBank }) === describe(question)) ?? {};
+    const lowers = perBank > (question.perBank ?? 0);
+    if (!lowers || confirm(`You have agreed to ${count(perBank)} for each bank. Lower that? ${RISK}`))
+      change.run({ question, given: true, lowers, revision });
   };
   return (
     <>

@@ -29,7 +29,10 @@ export function NextNight({ nextNightAt, nightGranted, revision }: Schemas['Stat
         {nightGranted ? 'Take the grant back' : 'Grant a night'}
       </button>
       <Failure text={change.error?.message} />
-      <Hint>The bank gives one cap in 24 hours, or in 12 to the schedule. A sooner night shares the last.</Hint>
+      <Hint>
+        The bank gives one cap in 24 hours, or in 12 to the schedule. A sooner night shares the last. Beside a schedule,
+        a grant serves only the schedule and the consortium’s operator.
+      </Hint>
     </>
   );
 }

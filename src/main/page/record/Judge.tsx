@@ -4,12 +4,12 @@ import { keepCursor, leaveField, useCursor } from '../shell/cursor';
 import { count } from '../ui/format';
 import { useKeys } from '../ui/keys';
 import { Key, Typed } from '../ui/parts';
+import { DraftState, giveUp } from './DraftState';
 import {
   blank,
   clashes,
   type Decision,
   type Draft,
-  discard,
   drafts,
   isOwn,
   type Known,
@@ -19,7 +19,7 @@ import {
 import { VerdictLine } from './History';
 import { decide, replace, saveNote, writeNote } from './judging';
 import { KINDS, VERDICTS } from './labels';
-import { saving, send } from './saving';
+import { saving } from './saving';
 
 interface Props {
   id: string;
@@ -124,10 +124,6 @@ export function Judge({ id, known, pastEnd, unknown }: Props) {
   );
 }
 
-function giveUp({ id, note, before }: Draft) {
-  if (note === (before?.note ?? '') || confirm('Discard the note that you typed?')) discard(id);
-}
-
 function Clash({ draft, standing }: { draft: Draft; standing: Verdict }) {
   const kind = draft.decision === 'removed' ? undefined : draft.decision;
   return (
@@ -142,24 +138,5 @@ function Clash({ draft, standing }: { draft: Draft; standing: Verdict }) {
         </button>
       </div>
     </div>
-  );
-}
-
-function DraftState({ draft, busy, onSave }: { draft?: Draft; busy: boolean; onSave?: () => void }) {
-  if (!draft || busy) return <p className="draft-state hint">{busy && 'Saving…'}</p>;
-  const save = draft.failure?.passing ? () => send(draft.id) : onSave;
-  const kind = draft.decision === 'removed' ? 'The removal' : draft.decision && VERDICTS[draft.decision].text;
-  return (
-    <p className={`draft-state ${kind ? 'error' : 'hint'}`} role={kind ? 'alert' : undefined}>
-      {kind ? (draft.failure?.text ?? `${kind} is not confirmed.`) : 'A draft, until saved with a verdict.'}{' '}
-      {save && (
-        <button type="button" id="save" className="link" onClick={save}>
-          {kind ? 'Try again' : 'Save'}
-        </button>
-      )}{' '}
-      <button type="button" id="discard" className="link" onClick={() => giveUp(draft)}>
-        Discard
-      </button>
-    </p>
   );
 }

@@ -1,16 +1,27 @@
 import { call } from '../api/client';
-import { useAction } from '../api/queries';
+import { useAction, useApi } from '../api/queries';
+import type { Run } from '../api/types';
 import { score } from '../ui/format';
 import { Failure } from '../ui/forms';
+import { Loaded } from '../ui/Loaded';
 import { Fact, Facts, Hint } from '../ui/parts';
 
 /** Scores a record that the list lacks, on the list's own snapshot so that the two compare. */
 export function PooledScore({ id, run }: { id: string; run: string }) {
-  const ask = useAction(async () => {
-    const { snapshot, neighbors, without } = await call('GET /v1/runs/{run}', { path: { run } });
-    if (without) throw new Error(`A pooled score is over all banks, and this list leaves out ${without.join(', ')}.`);
-    return call('POST /v1/scores', { body: { id, snapshot, neighbors } });
-  });
+  const query = useApi('GET /v1/runs/{run}', { path: { run } }, { every: false });
+  return <Loaded query={query}>{(asked) => <Offer id={id} run={asked} />}</Loaded>;
+}
+
+function Offer({ id, run: { snapshot, neighbors, without, neighborsBefore } }: { id: string; run: Run }) {
+  const ask = useAction(() => call('POST /v1/scores', { body: { id, snapshot, neighbors } }));
+  if (without || neighborsBefore) {
+    return (
+      <p id="pooled-score" className="hint">
+        A single pooled score is against all records of all banks, so it doesn’t compare with this list, which{' '}
+        {without ? `leaves out ${without.join(', ')}` : 'has only older records as neighbors'}.
+      </p>
+    );
+  }
   return (
     <div id="pooled-score" aria-busy={ask.isPending} aria-live="polite">
       {ask.data ? (

@@ -17,7 +17,10 @@ import { answered, newest } from './saving';
 
 interface Props {
   id: string;
-  run: string;
+  /** Absent while it is being found. */
+  run?: string;
+  /** Names the list, where the view doesn't. */
+  where?: ReactNode;
   /** What the list already says of it, so that the panel needn't wait for the gateway. */
   listed?: Schemas['OwnRecord'];
   colleagues: string[];
@@ -36,13 +39,25 @@ const isAwaited = ({ isPending, data, error }: UseQueryResult) => isPending || (
 const close = () => adjust({ id: undefined });
 
 /** One of the bank's own records. Its verdict is fetched apart from its values, which may be gone. */
-export function RecordPanel({ id, run, listed, colleagues, leaving = false, pastEnd = false, steps, plot }: Props) {
+export function RecordPanel({
+  id,
+  run = '',
+  where,
+  listed,
+  colleagues,
+  leaving = false,
+  pastEnd = false,
+  steps,
+  plot,
+}: Props) {
   const record = useApi(
     'GET /v1/results/{run}/record',
     { path: { run }, query: { id } },
     {
       patient: true,
-      every: ({ explanations }) => explanations !== 'ready' && (explanations === 'pending' ? 1000 : 10_000),
+      enabled: !!run,
+      every: ({ explanations, details }) =>
+        explanations === 'unavailable' ? 10_000 : [explanations, details].includes('pending') && 1000,
     },
   );
   const verdict = useApi('GET /v1/verdicts/record', { query: { id } }, { every: 2000 });
@@ -81,8 +96,12 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, past
             <Typed>{colleagues.join(', ')}</Typed> {colleagues.length > 1 ? 'have' : 'has'} this record open.
           </p>
         )}
+        {where}
         {shown && <Standing row={shown.row} />}
+        {shown?.lacks && <Hint>{shown.lacks}</Hint>}
         {shown && <Attributes row={shown.row} />}
+        {shown?.details === 'pending' && <Hint>Its time and attributes are still to come.</Hint>}
+        {shown?.details === 'unavailable' && <Hint>Its time and attributes can’t be read.</Hint>}
         {shown && (
           <Evidence
             record={shown}

@@ -1,15 +1,23 @@
 import { useEffect } from 'react';
+import type { VerdictKind } from '../api/types';
+import { listLink } from '../list/questions';
+import { useConnection } from '../shell/connection';
 import { adjust } from '../shell/place';
 import { plural } from '../ui/format';
 import { dropKeys, useKeys, waiting } from '../ui/keys';
-import { Id, Key } from '../ui/parts';
-import { drafts, stateOf } from './drafts';
-import { undo } from './judging';
+import { Id, Key, Typed } from '../ui/parts';
+import { caseOf, drafts, stateOf } from './drafts';
+import { undo, whyFinal } from './judging';
 import { VerdictChip } from './labels';
 import { StrayKeys } from './StrayKeys';
 import { done, notUndone, saving } from './saving';
 
 const SHOWN = 3;
+
+function Subject({ id }: { id: string }) {
+  const name = caseOf(id);
+  return name ? <Typed>{`${name.attribute}: ${name.value}`}</Typed> : <Id>{id}</Id>;
+}
 
 /** What has been saved and what hasn't, for an analyst who has already moved on. */
 export function WorkBar() {
@@ -19,7 +27,13 @@ export function WorkBar() {
   const keys = waiting.use().length;
   const overtaken = notUndone.use();
   useEffect(() => dropKeys, []);
-  const takeBack = () => undo((id) => adjust({ id }));
+  const { status } = useConnection();
+  function open(id: string) {
+    const name = caseOf(id);
+    if (name) location.hash = listLink(status, name, { attribute: name.attribute, value: name.value });
+    else adjust({ id });
+  }
+  const takeBack = () => undo(open);
   useKeys({ u: takeBack });
   return (
     <div className="work" id="work" role="status">
@@ -27,15 +41,15 @@ export function WorkBar() {
       {keys > 0 && <span id="keys-waiting">{plural(keys, 'key')} waiting…</span>}
       {overtaken !== null && (
         <span id="not-undone" className="error">
-          Not undone on <Id>{overtaken.id}</Id>: {overtaken.why}.
+          Not undone on <Subject id={overtaken.id} />: {overtaken.why}.
         </span>
       )}
       {unsaved.length > 0 && (
         <span id="unsaved" className={unsaved.some((draft) => draft.decision) ? 'error' : undefined}>
           {stateOf(...unsaved)}:{' '}
           {unsaved.slice(-SHOWN).map(({ id }) => (
-            <button key={id} type="button" className="link" onClick={() => adjust({ id })}>
-              <Id>{id}</Id>
+            <button key={id} type="button" className="link" onClick={() => open(id)}>
+              <Subject id={id} />
             </button>
           ))}
           {unsaved.length > SHOWN && ` and ${unsaved.length - SHOWN} more`}
@@ -46,11 +60,19 @@ export function WorkBar() {
       ) : (
         last && (
           <span id="saved">
-            Saved <VerdictChip kind={last.after.verdict?.verdict} /> <Id>{last.draft.id}</Id>{' '}
-            <button type="button" id="undo" className="link" onClick={takeBack}>
-              Undo
-            </button>
-            <Key>u</Key>
+            Saved{' '}
+            <VerdictChip
+              kind={caseOf(last.draft.id) ? (last.draft.decision as VerdictKind) : last.after.verdict?.verdict}
+            />{' '}
+            <Subject id={last.draft.id} />{' '}
+            {!whyFinal(last.draft) && (
+              <>
+                <button type="button" id="undo" className="link" onClick={takeBack}>
+                  Undo
+                </button>
+                <Key>u</Key>
+              </>
+            )}
           </span>
         )
       )}

@@ -19,12 +19,29 @@ export interface Known {
 /** A draft as it was when she decided on it. */
 export type Change = Pick<Draft, 'note' | 'restores'> & { decision: Decision };
 
+export interface CaseName {
+  run: string;
+  attribute: string;
+  value: string;
+}
+
+/** Half a surrogate pair, which no record's id can hold. */
+const CASE = '\ud800';
+
+/** What a case's draft has for an id. */
+export const caseId = ({ run, attribute, value }: CaseName) => CASE + JSON.stringify({ run, attribute, value });
+
+export const caseOf = (id: string): CaseName | undefined => (id.startsWith(CASE) ? JSON.parse(id.slice(1)) : undefined);
+
 export interface Draft {
+  /** A record's, or a `caseId`. */
   id: string;
   note: string;
   decision?: Decision;
   /** The record's revision that she has seen and means to change. The bank refuses any other. */
   replaces: number;
+  /** The same for a case. */
+  etag?: string;
   /** The verdict of that revision, for undo. */
   before?: Verdict;
   /** Of an undo: the note that it puts back. What she has typed besides is not sent. */
@@ -40,7 +57,12 @@ export interface Draft {
 
 export const drafts = store<Draft[]>([], 'drafts');
 
-guardUnsaved(() => drafts.get().length > 0 && `your unsaved work on ${plural(drafts.get().length, 'record')}`);
+for (const kind of ['record', 'case']) {
+  guardUnsaved(() => {
+    const { length } = drafts.get().filter(({ id }) => kind === (caseOf(id) ? 'case' : 'record'));
+    return length > 0 && `your unsaved work on ${plural(length, kind)}`;
+  });
+}
 
 /** The bank may hold what was sent and never answered. */
 export const stateOf = (...some: Draft[]) =>

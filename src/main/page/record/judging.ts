@@ -1,14 +1,16 @@
 // What an analyst's keys and buttons do to her drafts.
-import type { Verdict } from '../api/types';
+import type { Verdict, VerdictKind } from '../api/types';
 import { drop, inTurn, untilMoved } from '../ui/keys';
 import {
   blank,
   type Change,
+  caseOf,
   clashes,
   type Decision,
   type Draft,
   discard,
   draftOn,
+  isOwn,
   type Known,
   keep,
   keepNote,
@@ -39,6 +41,11 @@ export function decide(id: string, decision: Decision, read: Known) {
   });
 }
 
+/** @param etag of the case as she saw it */
+export function decideCase(id: string, decision: VerdictKind, etag: string) {
+  afterSave(id, () => change({ ...(draftOn(id) ?? blank(id)), decision, etag }));
+}
+
 /** Saves a changed note, if the record has her verdict to go with it. */
 export function saveNote(id: string, read: Known) {
   afterSave(id, () => {
@@ -61,6 +68,13 @@ function choose(draft: Draft, decision: Decision, { verdict: standing, revision 
 export const replace = (draft: Draft, standing: Verdict) =>
   change({ ...draft, replaces: standing.revision, before: standing, made: undefined, previous: undefined });
 
+/** Why no other change of hers can take this one back. */
+export function whyFinal({ id, before, previous }: Draft) {
+  if (caseOf(id)) return 'a case’s verdict can’t be undone. Judge it again, or its records one by one';
+  if (previous || !before || isOwn(before)) return undefined;
+  return `${before.by}’s verdict would come back under your name. It is in the history, and you can change yours`;
+}
+
 /** Takes the last change back by making another, so the history shows both. One that was never made is dropped. */
 export function undo(show: (id: string) => void) {
   const id = latest.get();
@@ -71,12 +85,15 @@ export function undo(show: (id: string) => void) {
     if (latest.get() !== id) return drop({ key: 'u', text: 'u' });
     const last = done.get();
     const draft = draftOn(id);
+    const sent = last?.draft ?? (draft?.unanswered?.length ? draft : undefined);
+    const why = sent && whyFinal(sent);
+    if (why) return notUndone.set({ id, why });
     if (last) {
       const { before, previous } = last.draft;
       const back = previous ? { decision: previous.decision, restores: noteOf(previous) } : backTo(before);
       const note = draft?.note ?? (back.decision === 'removed' ? last.draft.note : back.restores);
       change({ id, note, ...back, replaces: last.after.revision, before: last.after.verdict });
-    } else if (draft?.previous) {
+    } else if (draft?.previous && !caseOf(id)) {
       const { previous, note } = draft;
       const typed = isTyped(draft) || previous.decision === 'removed';
       change({

@@ -4,9 +4,11 @@ import { ApiError, call, hasStatus, isPassing } from '../api/client';
 import { amend, refresh } from '../api/queries';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
-import type { Schemas, Verdict } from '../api/types';
+import type { Schemas, Verdict, VerdictKind } from '../api/types';
 import {
+  type CaseName,
   cameFrom,
+  caseOf,
   type Decision,
   type Draft,
   draftOn,
@@ -21,16 +23,16 @@ import {
 
 const RESEND_MS = 3000;
 
-/** The records whose drafts are on their way. */
+/** The records and cases whose drafts are on their way. */
 export const saving = store<string[]>([]);
 
-/** The record of her last change. Answers may come in another order. */
+/** The record or case of her last change. Answers may come in another order. */
 export const latest = store<string | null>(null, 'latest');
 
 /** Her last change, once it is acknowledged. */
 export const done = store<{ draft: Draft; after: Known } | null>(null, 'saved');
 
-/** Her last undo, if another change stood in its way. */
+/** Her last undo, if it could not be made. */
 export const notUndone = store<{ id: string; why: string } | null>(null);
 
 /** What the bank answered to her changes. */
@@ -108,6 +110,8 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   };
   const over = length(note) - NOTE_CHARACTERS;
   if (decision !== 'removed' && over > 0) throw new ApiError(400, `The note is too long by ${over} of its characters.`);
+  const ofCase = caseOf(id);
+  if (ofCase) return deliverCase(ofCase, { verdict: decision as VerdictKind, note }, draft.etag, signal);
   try {
     return await write(draft.replaces);
   } catch (error) {
@@ -125,6 +129,22 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   }
 }
 
+async function deliverCase(
+  name: CaseName,
+  body: Schemas['VerdictRequest'],
+  seen: string | undefined,
+  signal: AbortSignal,
+) {
+  const { run, ...query } = name;
+  const saved = await call('PUT /v1/results/{run}/cases', { path: { run }, query, body }, { ifMatch: seen, signal });
+  amend('GET /v1/results/{run}/cases', (read) => ({
+    ...read,
+    cases: read.cases.map((each) => (each.etag === seen && each.value === saved.value ? saved : each)),
+  }));
+  refresh('GET /v1/results/{run}/review', 'GET /v1/verdicts/record', 'GET /v1/verdicts');
+  return { revision: 0 };
+}
+
 /** Why the bank refused a change that named an older revision. */
 export function obstacle({ current }: ApiError) {
   if (!current) return 'the bank no longer has the verdict that you saw';
@@ -140,9 +160,9 @@ const knownFrom = (event?: Schemas['VerdictEvent']): Known => ({
 function fail(sent: Draft, error: Error) {
   const { id } = sent;
   const draft = draftOn(id);
-  const refusal = hasStatus(error, 409) ? (error as ApiError) : undefined;
+  const refusal = hasStatus(error, 409) && !caseOf(id) ? (error as ApiError) : undefined;
   if (refusal) show(id, knownFrom(refusal.current));
-  else refresh('GET /v1/verdicts/record');
+  else refresh('GET /v1/verdicts/record', 'GET /v1/results/{run}/cases');
   if (!draft) return;
   if (refusal && sent.restores !== undefined) {
     notUndone.set({ id, why: obstacle(refusal) });
@@ -150,9 +170,10 @@ function fail(sent: Draft, error: Error) {
     return;
   }
   const passing = isPassing(error);
+  const refused = sent.unanswered?.length ? 'An earlier try may have been saved, but not this one' : 'Not saved';
   const text = refusal
     ? `Not saved: ${obstacle(refusal)}.`
-    : `${passing ? 'Not confirmed' : 'Not saved'}. ${error.message}`;
+    : `${passing ? 'Not confirmed' : refused}. ${error.message}`;
   const failure = { text, passing };
   keep(passing ? { ...draft, failure } : { ...draft, failure, unanswered: sent.unanswered, made: undefined });
 }
@@ -173,8 +194,9 @@ export function show(id: string, { verdict, revision }: Known) {
 
 function acknowledge(sent: Draft, after: Known) {
   const { id } = sent;
-  show(id, after);
+  if (!caseOf(id)) show(id, after);
   if (latest.get() === id) done.set({ draft: sent, after });
   // A note that no verdict holds, such as one typed during the request, stays a draft.
-  keepNote(id, (draftOn(id) ?? sent).note, after.verdict);
+  const { note } = draftOn(id) ?? sent;
+  keepNote(id, caseOf(id) && note === sent.note ? '' : note, after.verdict);
 }

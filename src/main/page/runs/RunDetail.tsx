@@ -2,13 +2,14 @@ import { call } from '../api/client';
 import { useAction } from '../api/queries';
 import { me } from '../api/session';
 import type { Run } from '../api/types';
+import { listLink } from '../list/questions';
 import { useConnection } from '../shell/connection';
-import { link } from '../shell/place';
 import { capital, count, duration, extrasOf, hoursBetween, score, time, windowOf } from '../ui/format';
 import { Failure } from '../ui/forms';
 import { Bar, Card, Chip, Fact, Facts, Hint, Notice } from '../ui/parts';
 import { CutoffPlot } from '../ui/plots';
 import { Table } from '../ui/Table';
+import { Group } from './Group';
 import { atLeast, banksOf, bytesOf, hasList, recordsOf, StatusChip } from './tally';
 
 export function RunDetail({ run }: { run: Run }) {
@@ -51,7 +52,7 @@ function Summary({ run }: { run: Run }) {
         <h1>Run {run.run}</h1>
         <StatusChip run={run} />
         {hasList(run) && may('analyst') && (
-          <a className="end" href={link('list', run.run, { question: run.question })}>
+          <a className="end" href={listLink(status, run)}>
             Open its list
           </a>
         )}
@@ -61,7 +62,10 @@ function Summary({ run }: { run: Run }) {
             id="cancel"
             className="end"
             aria-busy={cancel.isPending}
-            onClick={() => confirm(`Cancel run ${run.run} for all banks?`) && cancel.run()}
+            onClick={() =>
+              confirm(`Cancel run ${run.run} for all banks?${run.group ? ' The others of its group go on.' : ''}`) &&
+              cancel.run()
+            }
           >
             Cancel
           </button>
@@ -74,6 +78,7 @@ function Summary({ run }: { run: Run }) {
         {windowOf(run) && `, of events ${windowOf(run)}`}
         {extrasOf(run)}
       </Hint>
+      {run.group && <Group run={run} />}
       <Failure text={cancel.error?.message} />
       {run.reason && <p className="notice warn">{run.reason}</p>}
       {live && !status.linked && (

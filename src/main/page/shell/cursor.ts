@@ -19,7 +19,11 @@ const cursor = store<Cursor | null>(null, 'cursor');
 /** The cursor whose field has yet to appear. Keys wait for it. */
 let awaited: (Cursor & { release: () => void }) | undefined;
 
-const view = () => JSON.stringify([here().section, here().params.id]);
+/** All that decides which fields there are. */
+function view() {
+  const { section, params } = here();
+  return JSON.stringify([section, params.id, params.by, params.attribute, params.value]);
+}
 
 export const keepCursor = ({ id, selectionStart, selectionEnd }: TextField) =>
   cursor.set({ view: view(), field: id, start: selectionStart, end: selectionEnd });

@@ -1,7 +1,11 @@
+import { useState } from 'react';
 import { useApi } from '../api/queries';
 import { me } from '../api/session';
 import type { Schemas } from '../api/types';
+import { lastFilters } from '../list/ListView';
 import { QuestionTabs } from '../list/QuestionTabs';
+import { listLink, opening, questionOfRun, questionsOf } from '../list/questions';
+import { useConnection } from '../shell/connection';
 import { adjust, link, usePlace } from '../shell/place';
 import { count, day, percent, plural } from '../ui/format';
 import { Select } from '../ui/forms';
@@ -32,26 +36,38 @@ function columns<T>(countsOf: (row: T) => Counts): Column<T>[] {
 }
 
 export function OutcomesView() {
-  const { question, records } = usePlace().params;
+  const { run, params } = usePlace();
+  const questions = questionsOf(useConnection().status);
+  // It opens on the list that she has been judging.
+  const [first] = useState(() => lastFilters.get().question ?? opening(questions));
+  const named = (name?: string) => questions.find((each) => each.name === name);
+  const question = named(params.question) ?? (run ? questionOfRun(questions, run) : named(first)) ?? questions[0];
   return (
     <div className="view">
-      <QuestionTabs name={question} linkTo={(name) => link('outcomes', undefined, { question: name, records })} />
-      <Outcomes />
+      <QuestionTabs
+        name={question.name}
+        linkTo={(name) => link('outcomes', undefined, { question: name, records: params.records })}
+      />
+      <Outcomes run={run ?? question.latest?.run ?? question.name} question={question.name} />
     </div>
   );
 }
 
-function Outcomes() {
-  const place = usePlace();
-  const { params } = place;
-  const run = place.run ?? params.question ?? 'latest';
+function Outcomes({ run, question }: { run: string; question: string }) {
+  const { params } = usePlace();
+  const { status } = useConnection();
   const which = params.records === 'arrived' ? 'arrived' : 'listed';
   const query = useApi('GET /v1/results/{run}/outcomes', { path: { run } }, { every: 15_000, patient: true });
   return (
     <Loaded query={query} className="view">
-      {({ nights, ranks }) => {
-        const sum = (name: keyof Counts) => ranks.reduce((total, band) => total + band.counts[name], 0);
-        const all = { records: sum('records'), fraud: sum('fraud'), benign: sum('benign'), badData: sum('badData') };
+      {({ nights, ranks, ownListOnly, all, lacks }) => {
+        const bands = [
+          ...ranks.map(({ firstRank, lastRank, counts }) => ({
+            name: `${count(firstRank)}–${count(lastRank)}`,
+            counts,
+          })),
+          ...(ownListOnly.records ? [{ name: 'Own list only', counts: ownListOnly }] : []),
+        ];
         return (
           <>
             <section className="card" id="outcomes">
@@ -59,6 +75,7 @@ function Outcomes() {
                 <h1>How {me().bank}’s listed records were judged</h1>
                 <small>Over the last {plural(nights.length, 'night')}</small>
               </div>
+              {lacks && <p className="notice warn">These counts are short. {lacks}</p>}
               <Facts>
                 <Fact name="Distinct records">{count(all.records)}</Fact>
                 <Fact name="Judged">{count(judged(all))}</Fact>
@@ -88,10 +105,10 @@ function Outcomes() {
               <Card title="By rank" id="by-rank">
                 <Table
                   label="Outcomes by rank"
-                  rows={ranks}
+                  rows={bands}
                   columns={[
-                    ['Rank', (band) => `${count(band.firstRank)}–${count(band.lastRank)}`, 'bank'],
-                    ...columns((band: Schemas['RankBand']) => band.counts),
+                    ['Rank', (band) => band.name, 'bank'],
+                    ...columns((band: { counts: Counts }) => band.counts),
                   ]}
                 />
                 <Hint>Each record counts once, at the best rank that it had.</Hint>
@@ -103,7 +120,7 @@ function Outcomes() {
                   columns={[
                     [
                       'Night',
-                      (night) => <a href={link('list', night.run, { question: params.question })}>{day(night.at)}</a>,
+                      (night) => <a href={listLink(status, { run: night.run, question })}>{day(night.at)}</a>,
                       'bank',
                     ],
                     ...columns((night: Schemas['Night']) => night[which]),

@@ -120,7 +120,7 @@ final class Advice {
           .formatted(auditors(bank, more));
     }
     if (account.getAgreed() && run.getNight() == 0) {
-      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night's question, with its --snapshot if it has drawn on the cap, or ask %s or '--grant-night'. A granted night's questions must share one --snapshot."
+      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night's question, with its --snapshot if it has drawn on the cap, or ask %s. Their '--grant-night' serves only the consortium's operator, with 'aloof run' and one --snapshot for all its questions, and no run that a bank starts."
           .formatted(auditors(bank, more));
     }
     if (account.getAgreed()) {

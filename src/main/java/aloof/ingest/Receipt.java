@@ -81,6 +81,8 @@ public record Receipt(
           @Nullable Long undoes,
       @JsonPropertyDescription("Of an undo: the replaced rows that were the same before the load.")
           @Nullable Long unchanged,
+      @JsonPropertyDescription("Present for a change of the keep rule, which has no undo.")
+          @Nullable Boolean keepRule,
       @JsonPropertyDescription("The load is in every snapshot cut after this answer.")
           @Nullable Long position,
       @JsonPropertyDescription("Names the records after this load. Send it as If-Match.")
@@ -144,6 +146,7 @@ public record Receipt(
         stored == null ? null : deleted(stored),
         stored == null || stored.getUndoes() == 0 ? null : stored.getUndoes(),
         stored == null || stored.getUndoes() == 0 ? null : stored.getUnchanged(),
+        stored != null && stored.getKeepRule() ? true : null,
         stored == null ? null : stored.getPosition(),
         etag,
         stored == null ? null : stored.getKey(),

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.web.review.ListingApi;
 import aloof.gateway.Gateway;
 import aloof.storage.catalog.Bank;
 import aloof.storage.load.BankClient;
@@ -82,7 +83,8 @@ public final class Web {
                 new ResultApi(gateway, runs, recorder).routes(),
                 lists.routes(),
                 new CaseApi(lists, reviews, state, scheduler).routes(),
-                new OutcomeApi(gateway, runs, reviews, state.verdicts).routes(),
+                new OutcomeApi(runs, reviews, state.verdicts).routes(),
+                new ListingApi(gateway, reviews).routes(),
                 new PresenceApi(gateway, gateways).routes(),
                 new VerdictApi(gateway, state, scheduler).routes(),
                 new LoadApi(

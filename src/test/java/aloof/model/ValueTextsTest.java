@@ -1,5 +1,6 @@
 package aloof.model;
 
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.primitives.Doubles;
@@ -29,6 +30,12 @@ class ValueTextsTest {
   void aShortValueIsAFloat32OnlyAmongOthers() {
     assertEquals(List.of("600000.1", "0.1"), texts(600000.1f, 0.1f, Double.NaN));
     assertEquals(List.of("600000.125", "14"), texts(600000.125, 14));
+  }
+
+  @Test
+  @KnownBug("pages-digits-are-guessed")
+  void aFloat64ThatFitsAFloat32KeepsItsDigits() {
+    assertEquals(List.of("12345.015625", "0.1"), texts(12345.015625, 0.1));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -337,8 +338,19 @@ class CasesPageTest {
   void outcomesNameALostOwnList() {
     cluster.wipe("bank-01-node-01");
     cluster.up();
+    admin = Http.admin(cluster, "bank-01");
     Eventually.holds("the history", () -> admin.get("/v1/results/2").status() == 200);
     visit("outcomes/2");
     browser.shows("#outcomes", "lost its own list of run 2");
+  }
+
+  @Test
+  @Order(4)
+  @KnownBug("pages-restart-forgets-confirmations")
+  void aLoadStaysConfirmedThroughARestartWithoutTheLink() {
+    cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "bank-02-node-01");
+    cluster.local().start("bank-02-node-01");
+    JsonNode loads = cluster.run("loads", "--bank", "bank-02", "--json").json().path("loads");
+    assertTrue(loads.required(0).required("confirmed").asBoolean());
   }
 }

@@ -1,5 +1,7 @@
 package aloof.web;
 
+import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -125,6 +127,16 @@ class TypingPageTest extends OneBankPages {
     browser.shows("#keys-paused", "D acted");
     browser.press(Keys.ESCAPE, "u");
     browser.shows("#saved", "Removed", ids.get(13));
+  }
+
+  @Test
+  @KnownBug("pages-word-outside-the-note-acts")
+  void aWordThatBeginsWithAShortcutJudgesNothing() {
+    open(20);
+    browser.press("fine");
+    browser.shows("#keys-paused");
+    Eventually.holds("no save under way", () -> !browser.texts("#work").toString().contains("Saving"));
+    assertEquals(0, history(20).path("revision").asLong());
   }
 
   @Test

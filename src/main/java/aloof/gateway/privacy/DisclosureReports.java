@@ -1,5 +1,6 @@
 package aloof.gateway.privacy;
 
+import aloof.model.Pseudonyms;
 import aloof.ledger.History;
 import aloof.model.Limits;
 import aloof.model.PastedId;
@@ -105,16 +106,32 @@ public record DisclosureReports(
         .build();
   }
 
-  /** Each time that a record left. Of the ids that the text may mean, it is the first known one. */
+  /**
+   * Each time that a record left. Of the ids that the text may mean, it is the first known one.
+   * Other sites name a record by its pseudonym, so the text may be that too.
+   */
   public DisclosureReport ofId(String pasted) {
+    Schema own = schema();
+    if (!own.pseudonyms().areOn()) {
+      return ofFirstKnown(PastedId.readings(pasted, own));
+    }
+    DisclosureReport asPseudonym = ofFirstKnown(PastedId.readings(pasted, own.with(Pseudonyms.NONE)));
+    return isKnown(asPseudonym) ? asPseudonym : ofFirstKnown(PastedId.readings(pasted, own));
+  }
+
+  private DisclosureReport ofFirstKnown(List<RecordId> readings) {
     DisclosureReport report = DisclosureReport.getDefaultInstance();
-    for (RecordId id : PastedId.readings(pasted, schema())) {
+    for (RecordId id : readings) {
       report = ofId(id);
-      if (report.getLinesCount() > 0 || report.getStored()) {
+      if (isKnown(report)) {
         break;
       }
     }
     return report;
+  }
+
+  private static boolean isKnown(DisclosureReport report) {
+    return report.getLinesCount() > 0 || report.getStored();
   }
 
   private DisclosureReport ofId(RecordId id) {

@@ -20,6 +20,10 @@ record SecondHeaders(CsvColumns columns, Declared declared) {
   private static final String POSSIBLE =
       "a second header may begin here, since %s. Load each part by itself or, if the line is a row, give --single-header";
 
+  /** Beside a number a word is more likely a typo, which the user must hear of first. */
+  private static final String TYPO =
+      "%s. Mend it, or give --single-header to make it a bad row. If the line is a second header, load each part by itself";
+
   /** Why this line refuses its file, or null if it is a row, good or bad. */
   @Nullable String objection(List<String> cells, boolean lastLine) {
     String id = CsvColumns.cell(cells, columns.id);
@@ -38,7 +42,7 @@ record SecondHeaders(CsvColumns columns, Declared declared) {
       return null;
     }
     String sign = columns.values.length > 0 ? wordForValue(cells) : movedId(id, cells);
-    return sign == null ? null : POSSIBLE.formatted(sign);
+    return sign == null ? null : (hasNumber ? TYPO : POSSIBLE).formatted(sign);
   }
 
   private boolean hasValue(List<String> cells) {

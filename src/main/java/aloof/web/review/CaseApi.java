@@ -59,6 +59,8 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
       @JsonPropertyDescription("That of its first record.") double score,
       @JsonPropertyDescription("How many of its records have each verdict.")
           Map<String, Integer> verdicts,
+      @JsonPropertyDescription("How many of them have a note, by its author.")
+          Map<String, Integer> notes,
       @JsonPropertyDescription("Names its records and their verdicts. Send it as If-Match.")
           String etag) {}
 
@@ -131,6 +133,10 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
     Map<String, Integer> counts = new TreeMap<>();
     last.forEach(each -> counts.merge(each.getVerdict(), 1, Integer::sum));
     counts.remove("");
+    Map<String, Integer> notes = new TreeMap<>();
+    last.stream()
+        .filter(each -> !each.getNote().isEmpty())
+        .forEach(each -> notes.merge(each.getAuthor(), 1, Integer::sum));
     Line first = lines.getFirst();
     return new Case(
         value,
@@ -138,6 +144,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
         requireNonNull(first.rank()),
         first.entry().score(),
         counts,
+        notes,
         etag(last));
   }
 

@@ -1,7 +1,6 @@
 package aloof.web.review;
 
-import aloof.gateway.Gateway;
-import aloof.model.Entry;
+import org.jspecify.annotations.Nullable;
 import aloof.model.RecordId;
 import aloof.proto.RunRecord;
 import aloof.proto.StoredVerdict;
@@ -26,12 +25,9 @@ import java.util.stream.IntStream;
 /**
  * How the bank's listed records were judged, which tells how far down the list is worth reading.
  */
-public record OutcomeApi(Gateway gateway, RunFinder runs, Reviews reviews, Verdicts verdicts) {
+public record OutcomeApi(RunFinder runs, Reviews reviews, Verdicts verdicts) {
   private static final int NIGHTS = 30;
   private static final int BANDS = 10;
-
-  /** Of a record that is only on the bank's own list. It is in no band. */
-  private static final int UNRANKED = Integer.MAX_VALUE;
 
   /** Own records, and how many of them have each verdict now. */
   public record VerdictCounts(int records, int fraud, int benign, int badData) {}
@@ -49,7 +45,12 @@ public record OutcomeApi(Gateway gateway, RunFinder runs, Reviews reviews, Verdi
       @JsonPropertyDescription("This list and up to 29 before it, newest first.")
           List<Night> nights,
       @JsonPropertyDescription("Each record of those nights once, at its best rank.")
-          List<RankBand> ranks) {}
+          List<RankBand> ranks,
+      @JsonPropertyDescription("Those that were only ever on the bank's own list, and so in no band.")
+          VerdictCounts ownListOnly,
+      @JsonPropertyDescription("All of them.") VerdictCounts all,
+      @JsonPropertyDescription("Names the own lists that the bank has lost, and that the counts lack.")
+          @Nullable String lacks) {}
 
   public List<Route> routes() {
     return List.of(
@@ -64,12 +65,13 @@ public record OutcomeApi(Gateway gateway, RunFinder runs, Reviews reviews, Verdi
   private Outcomes outcomes(RunRecord newest) {
     List<Night> nights = new ArrayList<>();
     Map<RecordId, Integer> bestRanks = new HashMap<>();
-    Map<RecordId, Integer> ranks = ownRanks(newest);
+    List<RunRecord> read = new ArrayList<>();
+    Map<RecordId, Integer> ranks = ownRanks(newest, read);
     for (Optional<RunRecord> next = Optional.of(newest);
         next.isPresent() && nights.size() < NIGHTS; ) {
       RunRecord run = next.get();
       next = reviews.baseline(run);
-      Map<RecordId, Integer> before = next.map(this::ownRanks).orElse(Map.of());
+      Map<RecordId, Integer> before = next.map(last -> ownRanks(last, read)).orElse(Map.of());
       nights.add(
           new Night(
               Long.toString(RunFinder.id(run)),
@@ -85,7 +87,10 @@ public record OutcomeApi(Gateway gateway, RunFinder runs, Reviews reviews, Verdi
         nights,
         IntStream.iterate(1, first -> first <= top, first -> first + width)
             .mapToObj(first -> band(first, Math.min(top, first + width - 1), bestRanks))
-            .toList());
+            .toList(),
+        band(Reviews.UNRANKED, Reviews.UNRANKED, bestRanks).counts(),
+        count(bestRanks.keySet()),
+        reviews.lacks(read.stream()));
   }
 
   private RankBand band(int first, int last, Map<RecordId, Integer> ranks) {
@@ -96,17 +101,11 @@ public record OutcomeApi(Gateway gateway, RunFinder runs, Reviews reviews, Verdi
   }
 
   /** Over all lists of the run's night: a record that is judged and then deleted still counts. */
-  private Map<RecordId, Integer> ownRanks(RunRecord last) {
+  private Map<RecordId, Integer> ownRanks(RunRecord last, List<RunRecord> read) {
     Map<RecordId, Integer> ranks = new HashMap<>();
     for (RunRecord run : reviews.night(last)) {
-      reviews.ownList(run).forEach(entry -> ranks.putIfAbsent(entry.id(), UNRANKED));
-      int rank = 0;
-      for (Entry entry : gateway.list(run)) {
-        rank++;
-        if (reviews.own(entry)) {
-          ranks.merge(entry.id(), rank, Math::min);
-        }
-      }
+      read.add(run);
+      reviews.ownRanks(run).forEach((id, rank) -> ranks.merge(id, rank, Math::min));
     }
     return ranks;
   }

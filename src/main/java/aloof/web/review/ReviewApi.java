@@ -50,6 +50,9 @@ public final class ReviewApi {
   static final String LACKS =
       "Names an own list that the bank has lost, of this run or the one that it is compared with.";
 
+  private static final String DETAILS =
+      "Of own records' times and attributes. Ask again while they are pending.";
+
   static final Parameter SINCE =
       Parameter.optional("since", "string", "The run to compare with, by default last night's.");
   private static final Parameter FROM =
@@ -67,7 +70,8 @@ public final class ReviewApi {
   record Step(
       @JsonPropertyDescription("Absent past the last one.") @Nullable Row row,
       @JsonPropertyDescription("Its place among the rows that pass the filters.") int offset,
-      @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks) {}
+      @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks,
+      @JsonPropertyDescription(DETAILS) Explanations.State details) {}
 
   record Review(
       Run run,
@@ -82,7 +86,8 @@ public final class ReviewApi {
       @JsonPropertyDescription("The names of the snapshot's attributes.") List<String> attributes,
       @JsonPropertyDescription("The names of its features.") List<String> features,
       List<Row> rows,
-      @JsonPropertyDescription(LACKS) @Nullable String lacks) {}
+      @JsonPropertyDescription(LACKS) @Nullable String lacks,
+      @JsonPropertyDescription(DETAILS) Explanations.State details) {}
 
   record OwnRecord(
       Row row,
@@ -90,7 +95,9 @@ public final class ReviewApi {
       Explanations.State explanations,
       @Nullable String reason,
       @Nullable List<Row.Feature> features,
-      @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks) {}
+      @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks,
+      @JsonPropertyDescription(LACKS) @Nullable String lacks,
+      @JsonPropertyDescription(DETAILS) Explanations.State details) {}
 
   /** All that a page of rows depends on. */
   private record PageKey(
@@ -99,7 +106,7 @@ public final class ReviewApi {
       int offset,
       int limit,
       long verdicts,
-      boolean details,
+      Explanations.State details,
       Explanations.State explanations,
       @Nullable String reason) {}
 
@@ -165,7 +172,7 @@ public final class ReviewApi {
             call.offset(),
             call.limit(),
             reviews.verdictsVersion(),
-            details.isPresent(),
+            state(list, details.isPresent()),
             found.state(),
             found.reason()),
         () ->
@@ -173,14 +180,22 @@ public final class ReviewApi {
                 list,
                 filter,
                 found,
+                details.isPresent(),
                 lines ->
                     Lists.transform(
                         call.page(lines),
                         line -> reviews.row(list, line, found, details.orElse(Map.of())))));
   }
 
+  private Explanations.State state(Compared list, boolean hasDetails) {
+    if (hasDetails) {
+      return Explanations.State.READY;
+    }
+    return reviews.retired(list) ? Explanations.State.UNAVAILABLE : Explanations.State.PENDING;
+  }
+
   private Review review(
-      Compared list, ReviewFilter filter, Found found, Function<List<Line>, List<Row>> rows) {
+      Compared list, ReviewFilter filter, Found found, boolean hasDetails, Function<List<Line>, List<Row>> rows) {
     List<Line> counted = filter.counted(list, reviews);
     List<Line> lines = counted.stream().filter(filter.change()::holds).toList();
     List<Entry> own = reviews.ownListed(list);
@@ -204,7 +219,8 @@ public final class ReviewApi {
         reviews.retired(list) ? List.of() : reviews.schema(list).attributes(),
         reviews.retired(list) ? List.of() : reviews.schema(list).names(),
         List.copyOf(rows.apply(lines)),
-        list.key().lacks());
+        list.key().lacks(),
+        state(list, hasDetails));
   }
 
   /** The record to start from need not pass the filters: it may just have been judged. */
@@ -217,6 +233,8 @@ public final class ReviewApi {
     List<Line> walk = call.flag(BACKWARD) ? own.reversed() : own;
     int start = Iterables.indexOf(walk, line -> from.equals(Optional.of(line.entry().id())));
     List<String> absent = absentBanks(list);
+    Optional<Map<RecordId, Details>> details = reviews.details(list, Duration.ZERO);
+    Explanations.State state = state(list, details.isPresent());
     return walk.stream()
         .skip(start + 1L)
         .filter(Set.copyOf(passing)::contains)
@@ -228,10 +246,10 @@ public final class ReviewApi {
                         list,
                         line,
                         reviews.explained(list, Duration.ZERO),
-                        reviews.details(list, Duration.ZERO).orElse(Map.of())),
+                        details.orElse(Map.of())),
                     passing.indexOf(line),
-                    absent))
-        .orElse(new Step(null, 0, absent));
+                    absent, state))
+        .orElse(new Step(null, 0, absent, state));
   }
 
   private Reply export(Call call) {
@@ -250,7 +268,7 @@ public final class ReviewApi {
               .row(list, line, found, stored)
               .withValues(features, details == null ? null : details.values());
         };
-    Review review = review(list, filter, found, lines -> lines.stream().map(whole).toList());
+    Review review = review(list, filter, found, schema.isPresent(), lines -> lines.stream().map(whole).toList());
     Reply file = ListExport.of(call, review);
     // The access log is never cut, so it must not get a card's number.
     String filters = call.queryWithout(VALUE);
@@ -272,19 +290,19 @@ public final class ReviewApi {
       Explanation explanation = found.byId().get(id);
       boolean judgedUnsearched = !found.ready() && reviews.verdict(line.entry()).isPresent();
       if (explanation != null || line.change() != null || judgedUnsearched) {
+        Optional<Map<RecordId, Details>> details =
+            line.change() != null
+                ? reviews.details(list, RECORD_PATIENCE)
+                : Optional.ofNullable(explanation).map(_ -> reviews.detailsOf(list, id));
         return new OwnRecord(
-            reviews.row(
-                list,
-                line,
-                found,
-                line.change() == null && explanation != null
-                    ? reviews.detailsOf(list, id)
-                    : reviews.details(list, RECORD_PATIENCE).orElse(Map.of())),
+            reviews.row(list, line, found, details.orElse(Map.of())),
             list.cutoff(),
             found.state(),
             found.reason(),
             explanation == null ? null : reviews.features(list, explanation),
-            absentBanks(list));
+            absentBanks(list),
+            list.key().lacks(),
+            state(list, details.isPresent()));
       }
       unsearched = found.ready() ? unsearched : found.reason();
     }

@@ -1,5 +1,6 @@
 package aloof.web.review;
 
+import java.util.HashMap;
 import static java.util.stream.Collectors.joining;
 
 import aloof.gateway.Gateway;
@@ -22,7 +23,6 @@ import aloof.web.review.Explanations.Found;
 import aloof.web.review.ListedRecords.Details;
 import aloof.web.run.RunFinder;
 import aloof.web.state.Verdicts;
-import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Joins a committed list with the night before, the bank's explanations and its verdicts. */
 public final class Reviews {
   private static final Duration DETAILS_PATIENCE = Duration.ofSeconds(8);
+
+  /** The rank of a record that is only on the bank's own list. */
+  static final int UNRANKED = Integer.MAX_VALUE;
 
   /**
    * A list beside the one it is compared with. In both, the rest of the bank's own list follows the
@@ -103,17 +106,37 @@ public final class Reviews {
             () ->
                 baselines.getUnchecked(
                     new AtRevision(RunFinder.id(run), gateway.history().revision())));
-    String lacks =
-        Stream.concat(Stream.of(run), previous.stream())
-            .filter(gateway.ownLists()::isLost)
-            .map(gateway.ownLists()::whyMissing)
-            .collect(joining(" "));
     return compared.getUnchecked(
         new Key(
             RunFinder.id(run),
             previous.map(RunFinder::id),
             gateway.schema().pseudonyms(),
-            Strings.emptyToNull(lacks)));
+            lacks(Stream.concat(Stream.of(run), previous.stream()))));
+  }
+
+  /** Names those of these runs' own lists that the bank has lost, if any. */
+  @Nullable String lacks(Stream<RunRecord> read) {
+    List<RunRecord> lost = read.filter(gateway.ownLists()::isLost).toList();
+    if (lost.isEmpty()) {
+      return null;
+    }
+    String others = lost.stream().skip(1).map(run -> "run " + RunFinder.id(run)).collect(joining(", "));
+    return gateway.ownLists().whyMissing(lost.getFirst())
+        + (others.isEmpty() ? "" : " The same holds for " + others + ".");
+  }
+
+  /** Where the bank's records stand in a run's lists. */
+  Map<RecordId, Integer> ownRanks(RunRecord run) {
+    Map<RecordId, Integer> ranks = new HashMap<>();
+    ownList(run).forEach(entry -> ranks.put(entry.id(), UNRANKED));
+    int rank = 0;
+    for (Entry entry : gateway.list(run)) {
+      rank++;
+      if (own(entry)) {
+        ranks.put(entry.id(), rank);
+      }
+    }
+    return ranks;
   }
 
   private RunRecord run(long id) {
@@ -141,7 +164,7 @@ public final class Reviews {
         Ranks.of(list, before, own, ownBefore));
   }
 
-  List<Entry> ownList(RunRecord run) {
+  private List<Entry> ownList(RunRecord run) {
     return gateway.ownLists().find(run).orElse(List.of());
   }
 

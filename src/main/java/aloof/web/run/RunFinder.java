@@ -1,5 +1,11 @@
 package aloof.web.run;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import aloof.gateway.privacy.Admission;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.Map;
 import aloof.gateway.Gateway;
 import aloof.ledger.Coverage;
 import aloof.ledger.History;
@@ -24,6 +30,7 @@ import java.util.Optional;
 /** Finds and describes runs in the bank's own copy of the history. */
 public final class RunFinder {
   static final String LATEST = "latest";
+  private static final int RECENT_RUNS = 50;
   private static final Duration COPY_PATIENCE = Duration.ofSeconds(3);
 
   /**
@@ -36,12 +43,12 @@ public final class RunFinder {
       Optional<RunRecord> lastEnded,
       Optional<RunRecord> provisional) {}
 
-  private record Known(long revision, List<Standing> all) {}
+  private record Known(long revision, List<Standing> all, List<Standing> others) {}
 
   private final Gateway gateway;
   private final Freshness freshness;
   private final Scheduler scheduler;
-  private volatile Known known = new Known(-1, List.of());
+  private volatile Known known = new Known(-1, List.of(), List.of());
 
   public RunFinder(Gateway gateway, Freshness freshness, Scheduler scheduler) {
     this.gateway = gateway;
@@ -49,8 +56,17 @@ public final class RunFinder {
     this.scheduler = scheduler;
   }
 
-  /** Finding them walks the history under its lock, so that is done once for each revision. */
   List<Standing> standing() {
+    return known().all();
+  }
+
+  /** Without a schedule: the other questions that recent groups have answered, by their names. */
+  List<Standing> others() {
+    return known().others();
+  }
+
+  /** Finding them walks the history under its lock, so that is done once for each revision. */
+  private Known known() {
     History history = gateway.history();
     long revision = history.revision();
     Known last = known;
@@ -66,10 +82,38 @@ public final class RunFinder {
                               history.latest(each),
                               history.lastEnded(each),
                               history.provisional(each)))
-                  .toList());
+                  .toList(),
+              history.status().getScheduled() ? List.of() : findOthers(history));
       known = last;
     }
-    return last.all();
+    return last;
+  }
+
+  /** Another bank's runs decide nothing about this one's pages. */
+  private List<Standing> findOthers(History history) {
+    List<String> taken = history.standing().stream().map(StandingQuestions::name).toList();
+    Map<String, List<RunRecord>> byName =
+        history.listed(RECENT_RUNS).stream()
+            .filter(run -> !run.getName().isEmpty() && !taken.contains(run.getName()))
+            .filter(run -> !Admission.isMembers(run) || run.getRequestedBy().equals(gateway.bank()))
+            .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && !Coverage.isPartial(run.getQuestion()))
+            .filter(run -> history.standing(run).isEmpty())
+            .sorted(Comparator.comparingLong((RunRecord run) -> run.getQuestion().getSnapshot()).reversed())
+            .collect(groupingBy(RunRecord::getName, TreeMap::new, toList()));
+    return byName.values().stream()
+        .flatMap(
+            ended ->
+                ended.stream()
+                    .filter(RunResult::hasList)
+                    .limit(1)
+                    .map(
+                        run ->
+                            new Standing(
+                                StandingQuestions.whole(run.getQuestion()).toBuilder().setName(run.getName()).build(),
+                                Optional.of(run),
+                                Optional.of(ended.getFirst()),
+                                Optional.empty())))
+        .toList();
   }
 
   /** By its name, or the question of the latest list for "latest". */

@@ -58,6 +58,8 @@ public record StatusApi(
           @Nullable Run lastEnded,
       @JsonPropertyDescription("The standing questions, in the schedule's order.")
           List<QuestionState> questions,
+      @JsonPropertyDescription("Without a schedule: the others that were lately asked in a group.")
+          List<QuestionState> otherQuestions,
       List<Run> running,
       @JsonPropertyDescription("The origins of the bank's other gateways.")
           List<String> gateways) {}
@@ -131,6 +133,7 @@ public record StatusApi(
         main.latestCommitted(),
         main.lastEnded(),
         runs.standing().stream().map(this::describe).toList(),
+        runs.others().stream().map(this::describe).toList(),
         runs.summaries(gateway.history().running()),
         gateways.otherOrigins());
   }

@@ -1,5 +1,7 @@
 package aloof.web.signin;
 
+import java.util.Objects;
+import com.nimbusds.oauth2.sdk.ErrorObject;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.OidcConfig;
@@ -250,7 +252,8 @@ public final class OpenIdProvider {
                 grant);
     TokenResponse answer = OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
     if (!answer.indicatesSuccess()) {
-      throw refused("It answered " + answer.toErrorResponse().getErrorObject().getCode() + ".");
+      ErrorObject error = answer.toErrorResponse().getErrorObject();
+      throw refused("It answered %s.".formatted(Objects.requireNonNullElse(error.getCode(), "with status " + error.getHTTPStatusCode())));
     }
     OIDCTokens tokens = answer.toSuccessResponse().getTokens().toOIDCTokens();
     if (tokens.getIDToken() == null) {

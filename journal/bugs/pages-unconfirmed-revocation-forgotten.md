@@ -1,0 +1,13 @@
+# A reload hid that a revocation was not confirmed
+
+**Found by** a tester of the pages, a model, in a browser.
+
+**Showed as** A plain "Revoked", with the coordinators down.
+
+**Cause** The warning was the state of the last request, which a reload or a second revocation ended.
+
+**Fix** The tab remembers each revocation until it is answered.
+
+**Test** `FormsPageTest.anUnconfirmedRevocationCanBeRepeatedAfterAReload`.
+
+Another tab still shows a plain "Revoked". The bank passes the revocation on by itself once it is linked.
