@@ -146,7 +146,7 @@ public record Receipt(
         stored == null ? null : deleted(stored),
         stored == null || stored.getUndoes() == 0 ? null : stored.getUndoes(),
         stored == null || stored.getUndoes() == 0 ? null : stored.getUnchanged(),
-        stored != null && stored.getKeepRule() ? true : null,
+        (stored != null && stored.getKeepRule()) ? true : null,
         stored == null ? null : stored.getPosition(),
         etag,
         stored == null ? null : stored.getKey(),

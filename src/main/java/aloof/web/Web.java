@@ -1,6 +1,5 @@
 package aloof.web;
 
-import aloof.web.review.ListingApi;
 import aloof.gateway.Gateway;
 import aloof.storage.catalog.Bank;
 import aloof.storage.load.BankClient;
@@ -22,6 +21,7 @@ import aloof.web.load.Uploads;
 import aloof.web.review.CaseApi;
 import aloof.web.review.Explanations;
 import aloof.web.review.ListedRecords;
+import aloof.web.review.ListingApi;
 import aloof.web.review.OutcomeApi;
 import aloof.web.review.PresenceApi;
 import aloof.web.review.ReviewApi;

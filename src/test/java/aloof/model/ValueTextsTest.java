@@ -1,8 +1,8 @@
 package aloof.model;
 
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.testing.KnownBug;
 import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.List;

@@ -1,11 +1,11 @@
 package aloof.web;
 
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -299,7 +299,8 @@ class CasesPageTest {
   void aPseudonymThatLeftIsKnownToHaveLeft() {
     JsonNode first = admin.get("/v1/results/1/review").ok().at("/rows/0");
     String pseudonym = first.path("pseudonym").asString();
-    String printed = cluster.run("disclosures", "--bank", "bank-01", "--id=" + pseudonym).ok().out();
+    String printed =
+        cluster.run("disclosures", "--bank", "bank-01", "--id=" + pseudonym).ok().out();
     assertTrue(printed.contains("has left bank-01"), printed);
     visit("privacy");
     browser.type("#left-id", pseudonym, Keys.ENTER);

@@ -1,11 +1,11 @@
 package aloof.web;
 
-import aloof.testing.Eventually;
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -135,7 +135,8 @@ class TypingPageTest extends OneBankPages {
     open(20);
     browser.press("fine");
     browser.shows("#keys-paused");
-    Eventually.holds("no save under way", () -> !browser.texts("#work").toString().contains("Saving"));
+    Eventually.holds(
+        "no save under way", () -> !browser.texts("#work").toString().contains("Saving"));
     assertEquals(0, history(20).path("revision").asLong());
   }
 

@@ -1,9 +1,9 @@
 package aloof.gateway.privacy;
 
-import aloof.model.Pseudonyms;
 import aloof.ledger.History;
 import aloof.model.Limits;
 import aloof.model.PastedId;
+import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -115,7 +115,8 @@ public record DisclosureReports(
     if (!own.pseudonyms().areOn()) {
       return ofFirstKnown(PastedId.readings(pasted, own));
     }
-    DisclosureReport asPseudonym = ofFirstKnown(PastedId.readings(pasted, own.with(Pseudonyms.NONE)));
+    DisclosureReport asPseudonym =
+        ofFirstKnown(PastedId.readings(pasted, own.with(Pseudonyms.NONE)));
     return isKnown(asPseudonym) ? asPseudonym : ofFirstKnown(PastedId.readings(pasted, own));
   }
 

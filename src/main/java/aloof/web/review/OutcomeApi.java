@@ -1,6 +1,5 @@
 package aloof.web.review;
 
-import org.jspecify.annotations.Nullable;
 import aloof.model.RecordId;
 import aloof.proto.RunRecord;
 import aloof.proto.StoredVerdict;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the bank's listed records were judged, which tells how far down the list is worth reading.
@@ -46,10 +46,12 @@ public record OutcomeApi(RunFinder runs, Reviews reviews, Verdicts verdicts) {
           List<Night> nights,
       @JsonPropertyDescription("Each record of those nights once, at its best rank.")
           List<RankBand> ranks,
-      @JsonPropertyDescription("Those that were only ever on the bank's own list, and so in no band.")
+      @JsonPropertyDescription(
+              "Those that were only ever on the bank's own list, and so in no band.")
           VerdictCounts ownListOnly,
       @JsonPropertyDescription("All of them.") VerdictCounts all,
-      @JsonPropertyDescription("Names the own lists that the bank has lost, and that the counts lack.")
+      @JsonPropertyDescription(
+              "Names the own lists that the bank has lost, and that the counts lack.")
           @Nullable String lacks) {}
 
   public List<Route> routes() {

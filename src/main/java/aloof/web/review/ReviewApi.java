@@ -195,7 +195,11 @@ public final class ReviewApi {
   }
 
   private Review review(
-      Compared list, ReviewFilter filter, Found found, boolean hasDetails, Function<List<Line>, List<Row>> rows) {
+      Compared list,
+      ReviewFilter filter,
+      Found found,
+      boolean hasDetails,
+      Function<List<Line>, List<Row>> rows) {
     List<Line> counted = filter.counted(list, reviews);
     List<Line> lines = counted.stream().filter(filter.change()::holds).toList();
     List<Entry> own = reviews.ownListed(list);
@@ -248,7 +252,8 @@ public final class ReviewApi {
                         reviews.explained(list, Duration.ZERO),
                         details.orElse(Map.of())),
                     passing.indexOf(line),
-                    absent, state))
+                    absent,
+                    state))
         .orElse(new Step(null, 0, absent, state));
   }
 
@@ -268,7 +273,9 @@ public final class ReviewApi {
               .row(list, line, found, stored)
               .withValues(features, details == null ? null : details.values());
         };
-    Review review = review(list, filter, found, schema.isPresent(), lines -> lines.stream().map(whole).toList());
+    Review review =
+        review(
+            list, filter, found, schema.isPresent(), lines -> lines.stream().map(whole).toList());
     Reply file = ListExport.of(call, review);
     // The access log is never cut, so it must not get a card's number.
     String filters = call.queryWithout(VALUE);

@@ -1,6 +1,5 @@
 package aloof.web.review;
 
-import java.util.HashMap;
 import static java.util.stream.Collectors.joining;
 
 import aloof.gateway.Gateway;
@@ -28,6 +27,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.helidon.http.Status;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -120,7 +120,8 @@ public final class Reviews {
     if (lost.isEmpty()) {
       return null;
     }
-    String others = lost.stream().skip(1).map(run -> "run " + RunFinder.id(run)).collect(joining(", "));
+    String others =
+        lost.stream().skip(1).map(run -> "run " + RunFinder.id(run)).collect(joining(", "));
     return gateway.ownLists().whyMissing(lost.getFirst())
         + (others.isEmpty() ? "" : " The same holds for " + others + ".");
   }

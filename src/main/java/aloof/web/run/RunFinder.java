@@ -1,12 +1,10 @@
 package aloof.web.run;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import aloof.gateway.privacy.Admission;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Map;
+import static java.util.stream.Collectors.toList;
+
 import aloof.gateway.Gateway;
+import aloof.gateway.privacy.Admission;
 import aloof.ledger.Coverage;
 import aloof.ledger.History;
 import aloof.ledger.RunJson;
@@ -24,8 +22,11 @@ import aloof.web.state.Freshness;
 import com.google.common.primitives.Longs;
 import io.helidon.http.Status;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Finds and describes runs in the bank's own copy of the history. */
 public final class RunFinder {
@@ -96,9 +97,14 @@ public final class RunFinder {
         history.listed(RECENT_RUNS).stream()
             .filter(run -> !run.getName().isEmpty() && !taken.contains(run.getName()))
             .filter(run -> !Admission.isMembers(run) || run.getRequestedBy().equals(gateway.bank()))
-            .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && !Coverage.isPartial(run.getQuestion()))
+            .filter(
+                run ->
+                    run.getStatus() != RunRecord.Status.RUNNING
+                        && !Coverage.isPartial(run.getQuestion()))
             .filter(run -> history.standing(run).isEmpty())
-            .sorted(Comparator.comparingLong((RunRecord run) -> run.getQuestion().getSnapshot()).reversed())
+            .sorted(
+                Comparator.comparingLong((RunRecord run) -> run.getQuestion().getSnapshot())
+                    .reversed())
             .collect(groupingBy(RunRecord::getName, TreeMap::new, toList()));
     return byName.values().stream()
         .flatMap(
@@ -109,7 +115,9 @@ public final class RunFinder {
                     .map(
                         run ->
                             new Standing(
-                                StandingQuestions.whole(run.getQuestion()).toBuilder().setName(run.getName()).build(),
+                                StandingQuestions.whole(run.getQuestion()).toBuilder()
+                                    .setName(run.getName())
+                                    .build(),
                                 Optional.of(run),
                                 Optional.of(ended.getFirst()),
                                 Optional.empty())))

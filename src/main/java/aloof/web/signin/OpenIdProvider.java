@@ -1,7 +1,5 @@
 package aloof.web.signin;
 
-import java.util.Objects;
-import com.nimbusds.oauth2.sdk.ErrorObject;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.OidcConfig;
@@ -27,6 +25,7 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.GeneralException;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.ResponseType;
@@ -62,6 +61,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -253,7 +253,11 @@ public final class OpenIdProvider {
     TokenResponse answer = OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
     if (!answer.indicatesSuccess()) {
       ErrorObject error = answer.toErrorResponse().getErrorObject();
-      throw refused("It answered %s.".formatted(Objects.requireNonNullElse(error.getCode(), "with status " + error.getHTTPStatusCode())));
+      throw refused(
+          "It answered %s."
+              .formatted(
+                  Objects.requireNonNullElse(
+                      error.getCode(), "with status " + error.getHTTPStatusCode())));
     }
     OIDCTokens tokens = answer.toSuccessResponse().getTokens().toOIDCTokens();
     if (tokens.getIDToken() == null) {
