@@ -20,7 +20,7 @@ import { Exports, Filters, filterOf, hasCases, showAllBanks } from './Filters';
 import { Headline, Notices } from './Headline';
 import { Overview } from './Overview';
 import { QuestionTabs } from './QuestionTabs';
-import { opening, type Question, questionsOf } from './questions';
+import { opening, type Question, questionOfRun, questionsOf } from './questions';
 import { Rows } from './Rows';
 import { PAGE, useSteps } from './steps';
 
@@ -32,7 +32,9 @@ export function ListView() {
   const { question: name, bank, change, verdict, by } = params;
   const questions = questionsOf(useConnection().status);
   // Chosen once, so that a night's end doesn't change the tab under her.
-  const [first] = useState(() => (run ? undefined : opening(questions)));
+  const [first, setFirst] = useState(() => (run ? undefined : opening(questions)));
+  const linked = questionOfRun(questions, run);
+  if (linked && linked.name !== first) setFirst(linked.name);
   const question = questions.find((each) => each.name === (name ?? first)) ?? questions[0];
   useEffect(() => lastFilters.set({ question: name, bank, change, verdict, by }), [name, bank, change, verdict, by]);
   return (

@@ -8,7 +8,7 @@ export function CaseLink({ attribute, value }: { attribute: string; value: strin
   const { run, params } = usePlace();
   return (
     <a
-      className={/\d{4}$/.test(value) ? 'excerpt numbered' : 'excerpt'}
+      className={/.{8}\d{4}$/.test(value) ? 'excerpt numbered' : 'excerpt'}
       href={link('list', run, { ...params, attribute, value, bank: undefined, offset: undefined })}
       title={`All with the ${attribute} ${value}`}
     >

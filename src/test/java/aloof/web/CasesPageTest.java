@@ -212,12 +212,12 @@ class CasesPageTest {
   @Test
   @Order(1)
   void filtersThatNoCaseCanPassShowTheirRows() {
+    visit("list/1");
     for (String filter : List.of("bank=bank-02", "change=dropped")) {
-      visit("list/1?by=merchant&" + filter);
+      browser.driver.get(admin.origin() + "/#list/1?by=merchant&" + filter);
       browser.shows("#rows", "No record matches");
       browser.choose("#group-by", "merchant");
       browser.shows("[aria-label=Cases]", "m25");
-      browser.forget();
     }
   }
 
@@ -324,6 +324,7 @@ class CasesPageTest {
   @Test
   @Order(2)
   void cancellingOneRunOfAGroupTellsOfTheOthers() {
+    admin.joinAnyRun();
     cluster.kill("bank-02-node-01");
     var questions = List.of(Map.of("name", "few", "top", 3), Map.of("name", "many", "top", 9));
     JsonNode run = admin.send("POST", "/v1/runs", Map.of("questions", questions)).is(202).json();
@@ -349,6 +350,7 @@ class CasesPageTest {
   @Order(4)
   @KnownBug("pages-restart-forgets-confirmations")
   void aLoadStaysConfirmedThroughARestartWithoutTheLink() {
+    browser.signIn(admin, "admin");
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "bank-02-node-01");
     cluster.local().start("bank-02-node-01");
     JsonNode loads = cluster.run("loads", "--bank", "bank-02", "--json").json().path("loads");
