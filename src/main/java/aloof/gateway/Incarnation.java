@@ -178,9 +178,9 @@ public final class Incarnation implements StateMachine {
     return self.getWaiting() || self.getShutOut();
   }
 
-  /** Whether this copy may never get a link, and can still be backed up. */
-  public boolean isOnlyForBackups() {
-    return isTurnedAway() && !lacksSafeguards(current());
+  /** Throws while this copy is closed. It then hears of no revocation. */
+  public void requireOpen() {
+    check(() -> false);
   }
 
   /**
@@ -196,18 +196,18 @@ public final class Incarnation implements StateMachine {
         open.serve(
             method,
             (caller, request) -> {
-              check(caller, method, restoring);
+              check(() -> isExempt(caller, method, restoring));
               R reply = handler.apply(caller, request);
               // A member that lagged has now applied all that its answer rests on.
-              check(caller, method, restoring);
+              check(() -> isExempt(caller, method, restoring));
               return reply;
             });
       }
     };
   }
 
-  private void check(Caller caller, Method<?, ?> method, BooleanSupplier restoring) {
-    if (closed().isEmpty() || isExempt(caller, method, restoring)) {
+  private void check(BooleanSupplier exempt) {
+    if (closed().isEmpty() || exempt.getAsBoolean()) {
       return;
     }
     // A refusal is final, and a member that lags may not have applied the end of the wait.
@@ -215,7 +215,7 @@ public final class Incarnation implements StateMachine {
       log.catchUp(WRITE_TIMEOUT);
     }
     Optional<String> why = closed();
-    if (why.isPresent() && !isExempt(caller, method, restoring)) {
+    if (why.isPresent() && !exempt.getAsBoolean()) {
       throw isTurnedAway() ? new Refusal(why.get()) : new Unavailable(why.get());
     }
   }

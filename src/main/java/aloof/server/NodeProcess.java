@@ -54,12 +54,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Wires a bank's node to real sockets, disks and threads. While it has a seat, it is a gateway. */
 public final class NodeProcess {
   private static final System.Logger LOG = System.getLogger("aloof.server");
+
+  /** Only an empty bank takes the first, and a restore's last answer may have been lost. */
+  private static final List<Method<?, ?>> RESTORING =
+      List.of(BackupService.RESTORE, BackupService.RESTORED);
 
   private final ProcessContext context;
   private final ProcessConfig config;
@@ -102,7 +107,7 @@ public final class NodeProcess {
     context.endpoint.guard(
         (caller, method) -> {
           if (caller.isGivenOut()) {
-            store.admit(caller, method);
+            store.admit(method);
           } else if (caller.role() != Role.BACKUP) {
             // The authority has only just made the folder's own backup key.
             keys.admit(caller, method);
@@ -162,8 +167,10 @@ public final class NodeProcess {
     gateway.tokens().whenOpen(context.trust::markCompleteUnder);
     store.answerNodes(
         seat,
-        role ->
-            gateway.tokens().admitKey(() -> role == Role.BACKUP && incarnation.isOnlyForBackups()));
+        () -> {
+          incarnation.requireOpen();
+          gateway.tokens().admitKey(() -> false);
+        });
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);
@@ -190,8 +197,8 @@ public final class NodeProcess {
   }
 
   /**
-   * Has given-out keys wait for the link, as tokens do. An emptied or closed copy may never get
-   * one, and can still be backed up or restored.
+   * Has given-out keys wait for the link, as tokens do. An emptied copy may never get one, and can
+   * still be restored.
    */
   private Endpoint behind(
       CompletableFuture<TokenGate> gate, Incarnation incarnation, Endpoint open) {
@@ -203,9 +210,12 @@ public final class NodeProcess {
             method,
             (caller, request) -> {
               if (caller.isGivenOut()) {
-                boolean restorer = caller.role() == Role.BACKUP;
-                gate.join()
-                    .admitKey(() -> incarnation.closed().isPresent() || (restorer && isEmpty()));
+                BooleanSupplier restores =
+                    () -> caller.role() == Role.BACKUP && (isEmpty() || RESTORING.contains(method));
+                if (!restores.getAsBoolean()) {
+                  incarnation.requireOpen();
+                }
+                gate.join().admitKey(restores);
               }
               return handler.apply(caller, request);
             });

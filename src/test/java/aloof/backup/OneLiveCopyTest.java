@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.coordinator.Line;
 import aloof.model.Refusal;
+import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Https;
 import aloof.testing.TestCluster;
@@ -59,6 +60,7 @@ class OneLiveCopyTest {
 
   @Test
   void oldMachinesThatReturnAfterARestoreAreShutOutForGood() throws IOException {
+    Path job = cluster.issueKey(BANK, "backup", "job", dir.resolve("job"));
     cluster.run("backup", "--bank", BANK, "--to", backup).ok();
     // The old machines get the higher Raft term.
     for (int restarts = 0; restarts < 2; restarts++) {
@@ -78,6 +80,13 @@ class OneLiveCopyTest {
       awaitStatus(cluster, "bank-02 +CLOSED +This copy of bank-02 is shut out for good");
       assertTakesNoLoad(cluster, "shut out for good");
       String said = cluster.run("record", "--bank", BANK, "--id", 1).exits(2).err();
+      assertTrue(said.contains("shut out for good"), said);
+
+      // It hears of no revocation any more.
+      said =
+          Aloof.run("backup", "--cluster", job, "--bank", BANK, "--to", dir.resolve("loot"))
+              .exits(2)
+              .err();
       assertTrue(said.contains("shut out for good"), said);
 
       // It stays so without the coordinators, and while the live copy is down.

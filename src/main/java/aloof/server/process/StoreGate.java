@@ -10,27 +10,26 @@ import aloof.rpc.Role;
 import aloof.storage.catalog.BankCalls;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
-import com.google.protobuf.StringValue;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a given-out key read a node's store only while a gateway would admit it. A command that has
  * the catalog already asks no gateway, so {@link aloof.gateway.TokenGate} doesn't stop it.
  */
 public final class StoreGate {
-  /** Takes a role. If the gateway admits it, the reply has the revocations that go with that. */
-  private static final Method<StringValue, SignedNotes> ADMITS =
+  /** If the gateway admits given-out keys, the reply has the revocations that go with that. */
+  private static final Method<Empty, SignedNotes> ADMITS =
       new Method<>(
           "server.admitsKeys",
-          StringValue.getDefaultInstance(),
+          Empty.getDefaultInstance(),
           SignedNotes.getDefaultInstance(),
           Set.of(Role.NODE, Role.GATEWAY));
 
@@ -48,7 +47,7 @@ public final class StoreGate {
   private final Network network;
   private final Scheduler scheduler;
   private final Set<String> guarded = ConcurrentHashMap.newKeySet();
-  private final Map<Role, Long> admittedAt = new ConcurrentHashMap<>();
+  private volatile @Nullable Long admittedAt;
 
   public StoreGate(
       Credentials credentials,
@@ -75,32 +74,32 @@ public final class StoreGate {
     };
   }
 
-  /** On a gateway. {@code check} throws unless given-out keys of a role may read records. */
-  public void answerNodes(Endpoint endpoint, Consumer<Role> check) {
+  /** On a gateway. {@code check} throws unless given-out keys may read records. */
+  public void answerNodes(Endpoint endpoint, Runnable check) {
     endpoint.serve(
         ADMITS,
-        (_, role) -> {
-          check.accept(Role.valueOf(role.getValue()));
+        (_, _) -> {
+          check.run();
           return SignedNotes.newBuilder().addAllNotes(credentials.trust().notes()).build();
         });
   }
 
   /** It may learn of revocations, so the caller's key must be checked after it. */
-  public void admit(Caller caller, Method<?, ?> method) {
+  public void admit(Method<?, ?> method) {
     long start = scheduler.nanos();
-    Long last = admittedAt.get(caller.role());
+    Long last = admittedAt;
     if (!guarded.contains(method.name()) || (last != null && start - last < WHILE.toNanos())) {
       return;
     }
     SignedNotes notes =
         members.ask(
-            member -> network.call(member, ADMITS, StringValue.of(caller.role().name()), WHILE),
+            member -> network.call(member, ADMITS, ADMITS.request(), WHILE),
             failure -> {
               if (scheduler.nanos() - start > WHILE.toNanos()) {
                 throw failure;
               }
             });
     credentials.learn(notes.getNotesList());
-    admittedAt.put(caller.role(), start);
+    admittedAt = start;
   }
 }

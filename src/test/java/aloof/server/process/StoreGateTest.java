@@ -14,15 +14,11 @@ import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import aloof.storage.catalog.BankCalls;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class StoreGateTest {
-  private static final Caller JOB = new Caller(Role.BACKUP, "north", "job");
-  private static final Caller FEED = new Caller(Role.CLIENT, "north", "feed");
-
   @Test
   void aGivenOutKeyReadsAStoreOnlyOnAGatewaysWordWhichBringsItsRevocations() {
     var sim = new Simulation(1);
@@ -33,12 +29,12 @@ class StoreGateTest {
     Credentials node = authority.credentials(new Caller(Role.NODE, "north", "node"));
     var ofMember = network.attach(process, "member:1", member.self());
     var ofNode = network.attach(process, "node:1", node.self());
-    Set<Role> admitted = EnumSet.noneOf(Role.class);
+    var admits = new AtomicBoolean();
     new StoreGate(member, List::of, ofMember, process)
         .answerNodes(
             ofMember,
-            role -> {
-              if (!admitted.contains(role)) {
+            () -> {
+              if (!admits.get()) {
                 throw new Unavailable("Shut.");
               }
             });
@@ -46,19 +42,18 @@ class StoreGateTest {
     gate.watch(ofNode).serve(BankCalls.FIND, (_, _) -> BankCalls.FIND.reply());
     gate.watch(ofNode).serve(BankCalls.PUT, (_, _) -> BankCalls.PUT.reply());
 
-    assertThrows(Unavailable.class, () -> gate.admit(JOB, BankCalls.FIND));
+    assertThrows(Unavailable.class, () -> gate.admit(BankCalls.FIND));
     // A restore stores its pieces before there can be a link.
-    gate.admit(JOB, BankCalls.PUT);
+    gate.admit(BankCalls.PUT);
 
     var notes = List.of(authority.sign(TrustNote.getDefaultInstance()));
     member.learn(notes);
-    admitted.add(Role.BACKUP);
-    gate.admit(JOB, BankCalls.FIND);
+    admits.set(true);
+    gate.admit(BankCalls.FIND);
     assertEquals(notes, node.trust().notes());
-    assertThrows(Unavailable.class, () -> gate.admit(FEED, BankCalls.FIND));
 
-    admitted.clear();
+    admits.set(false);
     sim.runFor(Duration.ofSeconds(6));
-    assertThrows(Unavailable.class, () -> gate.admit(JOB, BankCalls.FIND));
+    assertThrows(Unavailable.class, () -> gate.admit(BankCalls.FIND));
   }
 }
