@@ -144,9 +144,11 @@ public final class Trust {
   }
 
   private static boolean covers(Revocation revoked, X509Certificate certificate) {
-    return revoked.getSerial().isEmpty()
-        ? certificate.getNotBefore().toInstant().toEpochMilli() < revoked.getStartingBefore()
-        : revoked.getSerial().equals(Authority.serialOf(certificate));
+    boolean byStart =
+        revoked.getSerial().isEmpty() || Subject.of(certificate).role().equals(Subject.HTTPS);
+    return revoked.getSerial().equals(Authority.serialOf(certificate))
+        || (byStart
+            && certificate.getNotBefore().toInstant().toEpochMilli() < revoked.getStartingBefore());
   }
 
   /** A rotated authority is signed by the one before it, and a peer may know any of them. */

@@ -53,6 +53,18 @@ final class CertificateStarts {
     return before.isBefore(after(newest)) ? List.of(earlier, only(newest)) : List.of(earlier);
   }
 
+  /**
+   * Takes back a machine's certificate, and the HTTPS certificates that were issued before the one
+   * that has replaced it, or will.
+   */
+  static Revocation withHttps(X509Certificate certificate, X509Certificate newest, Instant now) {
+    long replaced =
+        newest.getNotBefore().toInstant().isAfter(certificate.getNotBefore().toInstant())
+            ? newest.getNotBefore().toInstant().toEpochMilli()
+            : upTo(certificate, now).getFirst().getStartingBefore();
+    return only(certificate).toBuilder().setStartingBefore(replaced).build();
+  }
+
   static Revocation only(X509Certificate certificate) {
     return Revocation.newBuilder()
         .setName(Subject.of(certificate).name())

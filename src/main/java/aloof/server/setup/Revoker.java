@@ -81,15 +81,21 @@ public final class Revoker {
         List.of(note(machine).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
   }
 
-  /** This certificate alone. */
+  /** This certificate alone or, if it is a machine's, with the HTTPS one that goes with it. */
   public List<String> revoke(Path file) {
     X509Certificate certificate = Pem.readCertificates(file).getFirst();
     var holder = Subject.of(certificate).caller();
     if (!holder.bank().equals(site)) {
       throw new Refusal(file + " is another site's certificate.");
     }
+    if (!holder.role().serves()) {
+      return publish(List.of(note(false).addRevoked(CertificateStarts.only(certificate))));
+    }
+    X509Certificate newest = keys.current(site, processes).getOrDefault(holder.name(), certificate);
     return publish(
-        List.of(note(holder.role().serves()).addRevoked(CertificateStarts.only(certificate))));
+        List.of(
+            note(true)
+                .addRevoked(CertificateStarts.withHttps(certificate, newest, Instant.now()))));
   }
 
   /**

@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,33 @@ class KeyIssuerTest {
 
   private boolean isRevoked(X509Certificate certificate) {
     return keys().temporaryCredentials(Caller.ownBackup(BANK)).trust().revokes(certificate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachinesHttpsCertificateIsRevokedWithItsOther(boolean renewedFirst) {
+    String node = BANK + "-node-01";
+    Supplier<X509Certificate> own =
+        () -> Pem.readCertificates(layout().process(node).certificate()).getFirst();
+    Supplier<X509Certificate> https =
+        () -> Pem.readCertificates(layout().https(node).certificate()).getFirst();
+    X509Certificate stolen = own.get();
+    X509Certificate stolenHttps = https.get();
+    if (renewedFirst) {
+      keys().renew(node);
+    }
+    Revocation revoked = CertificateStarts.withHttps(stolen, own.get(), Instant.now());
+    TrustKeeper.store(
+        layout().revocations(BANK),
+        List.of(keys().authority(BANK).sign(TrustNote.newBuilder().addRevoked(revoked).build())));
+    if (!renewedFirst) {
+      keys().renew(node);
+    }
+
+    assertTrue(isRevoked(stolen));
+    assertTrue(isRevoked(stolenHttps));
+    assertFalse(isRevoked(own.get()));
+    assertFalse(isRevoked(https.get()));
   }
 
   @ParameterizedTest
