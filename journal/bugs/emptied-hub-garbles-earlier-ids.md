@@ -1,19 +1,11 @@
 # An emptied hub garbles earlier ids
 
-Open, and without a test. The tester of the fixes to guards and restores, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to guards and restores, a model.
 
-Kind: wrong (analysts get ids that no record ever had, for good). Rare: the hub and a bank with pseudonyms and no backup are lost together, and all machines start before the ledger's restore.
+**Showed as** an earlier list whose pseudonyms were decrypted with a bank's new key, into ids that no record ever had. The hub and the bank had been emptied together.
 
-Steps: `pseudonyms --on`, load, run, and back up the ledger. Start all machines empty. `pseudonyms --on`. Restore the ledger, reload, accept the loss, and GET /v1/results/1.
+**Cause.** A bank dated its key against the ledger's marks only if it had never been admitted, and the emptied coordinators had admitted it. After a rebuild without the bank there was no mark at all.
 
-Expected: the ids that other sites see.
+**Fix.** A bank that has forgotten its history dates the key too. Without a mark, it takes the highest position of the ledger's snapshots.
 
-Got: the old pseudonyms, decrypted with the new key.
-
-Cause: gateway/Uplink.java:428 dates the key only if the bank was never admitted. The empty ledger has admitted it, and the new `start_over` forgets the history but not that.
-
-By reading, a rebuild without that bank does the same, since ledger/Rebuild.java (progress) gives it no mark to lack.
-
-The control makes the key before any link.
-
-Showed in 2 of 2 tries on build2 (b4b4ecfe). The control passed.
+**Test.** `RestoredLedgerTest.aKeyOfEmptiedMachinesIsLaterThanTheBanksLists`. The case of the rebuild failed first. The other had been fixed already, without a test.

@@ -14,6 +14,6 @@
 
 **The same mistake elsewhere,** by reading: a bank forgot its restart at any link, even one that found a loss. If the hub died before it had said `BEHIND`, the next ledger believed the bank. Only a link without loss or doubt counts now.
 
-**What failed.** At first a bank that had not linked since the upgrade could vouch with no load, and four cases of `UpgradeTest` failed. Its loads now count up to the upgrade's restart. So the fault remains for a load that 0.5.0 stored after a put-back, if the bank is then upgraded without ever having linked.
+**What failed.** At first a bank that had not linked since the upgrade could vouch with no load, and four cases of `UpgradeTest` failed. Its loads now count up to the upgrade's restart. That left a load that 0.5.0 had stored after a put-back, if the bank was then upgraded without having linked. But 0.5.0 kept the catalog's history at its last link, so those loads now count only if that was still the history at the upgrade (`PastLivesTest`, which needs the new field, and so never ran on the old code). Earlier releases kept nothing of the kind.
 
 **Cost.** One Raft write after a member's first load, and up to 16 KB of saved catalog.

@@ -83,13 +83,18 @@ final class Reporter {
     return lacking;
   }
 
-  /** Emptied machines may have got their key before they heard of the marks that they lack. */
-  void dateKey(List<PositionMark> lacking) {
-    if (usesPseudonyms()) {
-      lacking.stream()
-          .mapToLong(PositionMark::getPosition)
-          .max()
-          .ifPresent(last -> bank.change(SchemaChange.newBuilder().setKeyMadeAt(last)));
+  /** Emptied machines may have got their key before they heard of the positions that they lack. */
+  void dateKey(BankProgress known, List<PositionMark> lacking) {
+    // A ledger that was rebuilt without the bank has no mark, and only its snapshots' positions.
+    long last =
+        Members.marks(known).findAny().isEmpty()
+            ? known.getHighest()
+            : lacking.stream().mapToLong(PositionMark::getPosition).max().orElse(0);
+    if (usesPseudonyms() && last > 0) {
+      if (bank.position() <= last) {
+        bank.skipTo(last + Bank.SKIPPED_POSITIONS);
+      }
+      bank.change(SchemaChange.newBuilder().setKeyMadeAt(last));
     }
   }
 
@@ -120,7 +125,7 @@ final class Reporter {
 
   /** Any later load may have been stored after the folders were put back, unknown to any ledger. */
   long surePosition(IncarnationState self) {
-    return bank.lastPositionIn(self.getWholeLife());
+    return bank.lastPositionIn(self.getWholeLife(), self.getWholeHistory());
   }
 
   LinkHello.Builder introduce(Incarnation incarnation, IncarnationState self) {

@@ -427,7 +427,7 @@ final class Uplink {
           reporter.check(known.getWelcome(), known.getSpent(), Incarnation.lacksSafeguards(self));
       // It may have been admitted only by a ledger that it has since forgotten.
       if ((!self.getAdmitted() || copied.getLedgerId() == 0) && self.getRestore() == 0) {
-        reporter.dateKey(found);
+        reporter.dateKey(known.getWelcome(), found);
       }
       reporter
           .unreported(known.getSpent())

@@ -4,15 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
 import aloof.testing.KnownBug;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,5 +220,35 @@ class RestoredLedgerTest {
                 assertThrows(
                     Unavailable.class, () -> line.trial.analyst.client().await(run, _ -> {})));
     assertTrue(lost.getMessage().contains("Ask again"), lost::getMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyOfEmptiedMachinesIsLaterThanTheBanksLists(boolean rebuiltWithoutIt) {
+    snapshotOfAList();
+    long listed = line.trial.referee.books(bank).position();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    var hub = new LostHub(line.trial, disasters);
+    hub.emptyCoordinators();
+    if (rebuiltWithoutIt) {
+      change(ChangeSettings.newBuilder().setRemove(bank.name));
+    }
+    disasters.putBack(SiteImage.EMPTY, false);
+    line.sim.runFor(Duration.ofSeconds(30));
+    ByteString key = ByteString.copyFrom(new byte[Pseudonyms.KEY_BYTES]);
+    line.perform(() -> bank.client(line.trial.driver).usePseudonyms(key));
+    line.trial.referee.disregard(line.world.histories.get(line.world.coordinators.getFirst().name));
+
+    if (rebuiltWithoutIt) {
+      hub.rebuild(Duration.ZERO);
+      change(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank.name)));
+    } else {
+      hub.loseAndRestore(backup);
+    }
+    line.sim.runFor(Duration.ofMinutes(1));
+    assertTrue(isBehind());
+    bank.gateways
+        .values()
+        .forEach(each -> assertTrue(each.schema().pseudonyms().cameAfter(listed)));
   }
 }

@@ -104,8 +104,8 @@ public final class Bank implements Machines {
   }
 
   /** See {@link Catalog#lastPositionIn}. */
-  public long lastPositionIn(long life) {
-    return catalog.lastPositionIn(life);
+  public long lastPositionIn(long life, long history) {
+    return catalog.lastPositionIn(life, history);
   }
 
   /** Adds what to run, without blocking, whenever this member's position changes. */
@@ -371,8 +371,8 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case BEGIN_COMPACTIONS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
-          FeatureLevel.SECOND;
+      case BEGIN_COMPACTIONS, END_UNDO, SKIP_TO, BEGIN_RESTORE, FOUND -> FeatureLevel.SECOND;
+      case SCHEMA -> FeatureLevel.SIXTH;
       case BEGIN, COMMIT, EXPIRE, SWAPS -> FeatureLevel.FIFTH;
       case KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES, NEW_HISTORY -> FeatureLevel.FOURTH;
       case PRESENT, MOVE_MACHINE -> FeatureLevel.FIFTH;

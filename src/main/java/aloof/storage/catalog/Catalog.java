@@ -293,8 +293,8 @@ public final class Catalog implements StateMachine {
   }
 
   /** The last position that the catalog had in this life, or 0 if it doesn't know the life. */
-  synchronized long lastPositionIn(long life) {
-    return life == life(head) ? head.getPosition() : lives.end(life);
+  synchronized long lastPositionIn(long life, long history) {
+    return lives.end(life, history, head);
   }
 
   /** The first position whose load can be undone. */

@@ -16,20 +16,33 @@ final class PastLives {
   private final Queue<PastLife> oldestFirst = EvictingQueue.create(KEPT);
 
   void note(CatalogHeadOrBuilder before, CatalogHeadOrBuilder after) {
-    long life = Catalog.life(before);
-    if (before.getRevision() > 0 && life != Catalog.life(after)) {
-      oldestFirst.add(
-          PastLife.newBuilder().setLife(life).setPosition(before.getPosition()).build());
+    if (before.getRevision() > 0 && Catalog.life(before) != Catalog.life(after)) {
+      oldestFirst.add(ended(before));
     }
+  }
+
+  private static PastLife ended(CatalogHeadOrBuilder last) {
+    return PastLife.newBuilder()
+        .setLife(Catalog.life(last))
+        .setPosition(last.getPosition())
+        .setHistory(last.getHistory())
+        .build();
   }
 
   /**
    * 0 if the life is not known. Life 0 stands for the time before the first that was noted, since
    * earlier releases didn't record in which they were last found whole.
+   *
+   * @param history that of the life, or 0. Release 0.5.0 recorded it, and took a new one when its
+   *     folders may have been put back
    */
-  long end(long life) {
+  long end(long life, long history, CatalogHeadOrBuilder now) {
+    if (life == Catalog.life(now)) {
+      return now.getPosition();
+    }
     if (life == 0 && oldestFirst.size() < KEPT) {
-      return oldestFirst.isEmpty() ? Long.MAX_VALUE : oldestFirst.element().getPosition();
+      PastLife first = oldestFirst.isEmpty() ? ended(now) : oldestFirst.element();
+      return history == 0 || history == first.getHistory() ? first.getPosition() : 0;
     }
     return oldestFirst.stream()
         .filter(past -> past.getLife() == life)
