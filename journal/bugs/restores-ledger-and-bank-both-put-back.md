@@ -1,6 +1,6 @@
 # A load is lost unnoticed if its bank and the ledger both go back
 
-**Closed in 0.5.0** as far as it can be: a bank that has restarted [must be shown its last receipt](../declared-copies.md#both-witnesses-go-back). The rest describes 0.4.0.
+**Closed in 0.5.0** as far as it can be: a bank that has restarted [must be shown its last receipt](../declared-copies.md#both-witnesses-go-back). In 0.6.0 a rebuild also asks each bank for what it pinned last (`RebuildTest.aBankMustHaveWhatItPinnedLast`), and the runbook asks for the receipt with the highest position. A restore from a backup reads no bank's copy, so there an older receipt still hides a loss. The rest describes 0.4.0.
 
 **Found by** reading, during the fix of [a restored ledger that forgot a loss](tools-restored-ledger-forgets-loss.md).
 

@@ -1,0 +1,20 @@
+# Leads about restores
+
+Testers that were models left these without a script. A model read the code for each.
+
+| Lead | Outcome |
+|---|---|
+| A rebuild skips runs that a bank archived out of order | [Fixed](bugs/rebuild-skips-runs-archived-late.md) |
+| Pseudonyms on emptied machines block a restore | [Fixed](bugs/chase-pseudonyms-on-emptied-bank-blocks-restore.md) |
+| A repeated `schedule --at` ends the hold, and later admissions pass for new | Fixed: only `--resume` ends it |
+| Null pointers when a restore lowers the number of partitions | Fixed: `CatalogView.partition` has its caller try again |
+| A score or run is told "There is no run" | [Fixed](bugs/run-under-way-at-restore-is-denied.md) |
+| A drill's backup replaces production's | [Fixed](bugs/drill-replaces-productions-backup.md) |
+| The steps for a stolen authority omit `members.pem` | The manual has it now |
+| After a rebuild from a bank's old copy, the advice is a restore or `accept-loss`, and not a take-over | A rebuild now refuses replaced machines if any bank knows of the take-over. If none does, the bank is rightly behind, and the manual names the take-over. The message is unchanged, since it is part of the replayed status |
+| `aloof banks` says `AWAY` while the waiting copy says `CLOSED` | No fault, by reading: the first is about the copy that the ledger holds to be live |
+| A change of policy at emptied machines leaves the restored bank with some defaults | Not run. By reading, recovery only ever tightens, as the manual says |
+| `drill --hosts` | Not run |
+
+The simulation now restores the ledger from backups, under load and after changes of schema, with up to seven banks (`.ci/simulate FIRST COUNT THREADS restores`). Seeds 0 to 50 passed. In the first eight, one showed that a retired snapshot of a forgotten schema has no version to name. Its list now takes the names of the one in force, and has no values anyway.
+It doesn't yet combine such a restore with a bank's loss or a change of members.
