@@ -113,4 +113,23 @@ class CardNumbersTest {
         dir.resolve("z.csv"), "id,a,b\n" + (CARDS.getFirst() + ",1,2\n").repeat(2000));
     Scanned.assertRefused("card numbers", () -> Scanned.of(Scanned.AB, dir));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PAN-%s", "%sA", "visa_%s_7", "%s-20260101", "17:%s"})
+  void norDoLettersOrOtherNumbersBesideThem(String spelling) {
+    Scanned.assertRefused(
+        "card numbers", () -> scan(Scanned.TEXT, CARDS.stream().map(spelling::formatted)));
+    assertFalse(
+        Scanned.TEXT
+            .formatMasked(Scanned.TEXT.parseId(spelling.formatted(CARDS.getFirst())))
+            .contains("41111"));
+  }
+
+  @Test
+  void aBatchsNumberInAllIdsPassesTheCheckOnlyOnce() throws IOException {
+    Stream<?> ids = LongStream.range(0, 500).mapToObj(n -> "B" + CARDS.getFirst() + "-" + n);
+    assertEquals(500, scan(Scanned.TEXT, ids).rows.size());
+    Stream<?> counted = LongStream.range(0, 5000).mapToObj(n -> "T" + (4_000_000_000_000L + n));
+    assertEquals(5000, scan(Scanned.TEXT, counted).rows.size());
+  }
 }

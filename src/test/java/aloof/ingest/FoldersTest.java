@@ -39,7 +39,7 @@ class FoldersTest {
     write("_day=2/000000_0", "b,a,id\n2,1,1\n");
     write("a.txt", "id,a,b\n2,1,2\n");
     write("b.dat", "id,a,b\n3,1,2\n");
-    write("part-00000.csv", "");
+    emptyPart("part-00000.csv");
     for (String other : List.of("_SUCCESS", ".a.txt.crc", "_metadata", "._a.txt", "README.md")) {
       write(other, "not data");
     }
@@ -129,12 +129,31 @@ class FoldersTest {
     assertEquals(1, Scanned.of(AB, dir).rows.size());
   }
 
+  /** With the checksums that Hadoop writes for no bytes. */
+  private Path emptyPart(String name) throws IOException {
+    Path part = write(name, "");
+    Files.writeString(part.resolveSibling("." + part.getFileName() + ".crc"), "crc\0\0\0\2\0");
+    return part;
+  }
+
+  @Test
+  void aPartOfNoBytesMayHaveBeenCut() throws IOException {
+    write("part-00001.csv", ROW);
+    write("part-00002.csv", "");
+    write("_SUCCESS", "");
+    assertRefused("--expect-rows", () -> Scanned.of(AB, dir));
+    write(".part-00002.csv.crc", "crc\0\0\0\2\0four");
+    assertRefused("part-00002.csv is empty", () -> Scanned.of(AB, dir));
+    assertRefused("says 2", () -> Scanned.of(AB, dir, options("expectRows", "2")));
+    assertEquals(1, Scanned.of(AB, dir, options("expectRows", "1")).rows.size());
+  }
+
   @Test
   void aJobsEmptyPartsArePassedOverButNoOtherEmptyFile() throws IOException {
     Path full = write("day=1/part-00001-5f0c-c000.csv", ROW);
-    Path empty = write("day=1/part-00000-5f0c-c000.csv", "");
-    write("day=2/part-r-00000", "");
-    write("day=2/000001_0", "");
+    Path empty = emptyPart("day=1/part-00000-5f0c-c000.csv");
+    emptyPart("day=2/part-r-00000");
+    emptyPart("day=2/000001_0");
     new GZIPOutputStream(Files.newOutputStream(write("day=2/part-00001.csv.gz", ""))).close();
     new BZip2CompressorOutputStream(Files.newOutputStream(write("day=2/part-00002.csv.bz2", "")))
         .close();

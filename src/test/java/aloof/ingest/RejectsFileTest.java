@@ -1,5 +1,7 @@
 package aloof.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -47,5 +49,31 @@ class RejectsFileTest {
     load("2,first,1\n");
     assertEquals(Set.of("bad.csv"), Set.of(dir.toFile().list()));
     assertEquals(own, Files.getPosixFilePermissions(dir.resolve("bad.csv")));
+  }
+
+  @Test
+  void aLoaderThatIsKilledHasNoFileToLeave() {
+    try (var rejects = new RejectsFile(dir.resolve("bad.csv"), List.of("id"), UTF_8, _ -> {})) {
+      rejects.add("a.csv", new Decoder.Reject("line 2", "id", "bad", "", List.of("x")));
+      assertEquals(0, dir.toFile().list().length);
+    }
+    assertEquals(Set.of("bad.csv"), Set.of(dir.toFile().list()));
+  }
+
+  @Test
+  void snowflakesMarkOfAnUpdateIsKept() throws IOException {
+    Path file =
+        Files.writeString(
+            sources.resolve("a.csv"),
+            "id,a,b,v,METADATA$ISUPDATE,METADATA$ACTION\n1,1,1,soon,FALSE,DELETE\n");
+    var load =
+        new LoadOptions(ReadOptions.DEFAULT, false, false, false, dir.resolve("bad.csv"))
+            .with(new Versioning("v", "METADATA$ACTION", null));
+    try (var scan = new Scan(Scanned.AB, false, load, _ -> {})) {
+      scan.read(new InputFiles(List.of(file)), _ -> {});
+    }
+    List<String> lines = text("bad.csv").lines().toList();
+    assertTrue(lines.getFirst().endsWith(",v,METADATA$ACTION,METADATA$ISUPDATE"));
+    assertTrue(lines.getLast().endsWith(",soon,DELETE,FALSE"));
   }
 }

@@ -21,17 +21,26 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One column is both the event time and the version. */
+/** Versions that are spelled like the event times. */
 class TimesAsVersionsTest {
   @TempDir Path dir;
 
   private List<Version> versions(String text, String format) throws IOException {
+    return versions(text, format, "at", dir.resolve("rejects.csv"));
+  }
+
+  /** Of a column beside the time column. */
+  private List<Version> beside(String format, String... cells) throws IOException {
+    return versions("id,a,b,at,v\n1,2,3,," + String.join("\n1,2,3,,", cells), format, "v", null);
+  }
+
+  private List<Version> versions(String text, String format, String column, Path rejects) throws IOException {
     var input = new InputFiles(List.of(Files.writeString(dir.resolve("in.csv"), text)));
     var read = options("timeColumn", "at", "timeFormat", format, "timeZone", "America/New_York");
-    var load = new LoadOptions(read, false, false, false, dir.resolve("rejects.csv"));
+    var load = new LoadOptions(read, false, false, false, rejects);
     List<Version> versions = new ArrayList<>();
     try (var scan =
-        new Scan(Scanned.AB, false, load.with(new Versioning("at", null, null)), Listener.SILENT)) {
+        new Scan(Scanned.AB, false, load.with(new Versioning(column, null, null)), Listener.SILENT)) {
       scan.read(
           input,
           batch -> versions.addAll(Arrays.asList(batch.versions()).subList(0, batch.rows())));
@@ -80,5 +89,22 @@ class TimesAsVersionsTest {
         List.of("2.34568E+07", "2.34568e+07", "2.345678E17", "9.007199254740992E15")) {
       assertThrows(BadCell.class, () -> VersionCells.read(rounded, NumberText.UNKNOWN));
     }
+  }
+
+  @Test
+  void soIsAVersionInAColumnOfItsOwn() throws IOException {
+    assertEquals(
+        beside(null, "2026-03-09 12:00", "2026-04-02 12:00", "2026-05-06"),
+        beside("MM.dd.yyyy HH:mm", "03.09.2026 12:00", "04.02.2026 12:00", "2026-05-06"));
+    assertEquals(beside(null, "2026-09-03"), beside("dd.MM.yyyy HH:mm", "03.09.2026"));
+    Scanned.assertRefused("order of day", () -> beside("MM.dd.yyyy HH:mm", "03.09.2026"));
+  }
+
+  @Test
+  void digitsThatAreAllDatesAreNoCounter() throws IOException {
+    Scanned.assertRefused("a number or a date", () -> beside("ddMMyyyy", "31012026", "1022026"));
+    assertEquals(
+        List.of(Version.of(31012026), Version.of(31012999)),
+        beside("ddMMyyyy", "31012026", "31012999"));
   }
 }
