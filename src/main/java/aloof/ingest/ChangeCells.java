@@ -1,5 +1,8 @@
 package aloof.ingest;
 
+import aloof.ingest.table.Values;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
@@ -23,6 +26,9 @@ final class ChangeCells {
   private final Version[] versions;
   private final Operation[] operations;
 
+  /** A counter's value looks like a date now and then, but not all of a block's do. */
+  private final boolean mayBeDates;
+
   ChangeCells(ChangeColumns columns, RowBlock block, @Nullable NumberText givenSpelling) {
     this.columns = columns;
     versionCells = block.cells(columns.version());
@@ -31,9 +37,18 @@ final class ChangeCells {
     spelling = Objects.requireNonNullElse(givenSpelling, NumberText.UNKNOWN);
     versions = new Version[block.rows()];
     operations = new Operation[block.rows()];
+    mayBeDates =
+        IntStream.range(0, block.rows())
+            .filter(row -> block.flaw(row) == null)
+            .mapToObj(versionCells::get)
+            .allMatch(cell -> Values.isEmpty(cell) || columns.mayBeDate().test(cell));
   }
 
   void readVersion(int row, int into) {
+    if (mayBeDates && !Values.isEmpty(versionCells.get(row))) {
+      throw new BadCell(
+          "may be a number or a date in the form of --time-format; export dates as 2025-01-31");
+    }
     versions[into] = VersionCells.read(columns.asVersion().apply(versionCells.get(row)), spelling);
   }
 
@@ -58,14 +73,17 @@ final class ChangeCells {
 
   /** A bad row's cells, for the rejects file. */
   List<String> texts(int row) {
-    return columns.own().stream()
-        .filter(column -> column != columns.update())
-        .map(
-            column ->
-                column == columns.version()
-                    ? versionText(row)
-                    : Objects.toString(opCells.get(row), ""))
-        .toList();
+    List<String> texts = new ArrayList<>();
+    for (int column : columns.own()) {
+      if (column != columns.update()) {
+        texts.add(
+            column == columns.version() ? versionText(row) : Objects.toString(opCells.get(row), ""));
+      }
+    }
+    if (columns.marksUpdates()) {
+      texts.add(Objects.toString(updateCells.get(row), ""));
+    }
+    return texts;
   }
 
   /** With an exponent, an exact float would be taken for a rounded one. */

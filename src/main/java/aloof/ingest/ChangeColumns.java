@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import java.util.function.Predicate;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Operations;
@@ -16,16 +17,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a table has its rows' versions and operations.
  *
- * @param asVersion reads a version that is also the event time by the time's format
+ * @param asVersion reads a version by the event time's format, if it is spelled so
+ * @param mayBeDate whether a version that is read as a number may be a date in that format
  * @param op a column, or {@link ColumnMap#NONE}
  * @param update Snowflake's column that marks the rows of updates, or {@link ColumnMap#NONE}
+ * @param marksUpdates whether another table of the load may have that column
  * @param own those of the three that serve as nothing else, such as the event time
  */
 record ChangeColumns(
     int version,
     UnaryOperator<@Nullable Object> asVersion,
+    Predicate<@Nullable Object> mayBeDate,
     int op,
     int update,
+    boolean marksUpdates,
     Operations.Reader operation,
     List<Integer> own,
     Filter filter) {
@@ -67,9 +72,11 @@ record ChangeColumns(
             .toList();
     return new ChangeColumns(
         version,
-        isTime ? times::asVersion : cell -> cell,
+        isTime ? times::asVersion : times::asOtherVersion,
+        isTime ? _ -> false : times::isUnsortedDate,
         op,
         update,
+        Operations.marksUpdates(opName),
         opName == null ? (_, _) -> usual : Operations.reader(opName, given.versionColumn(), times),
         own,
         filter);

@@ -1,5 +1,11 @@
 package aloof.ingest;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import java.nio.channels.FileChannel;
+import java.nio.channels.Channels;
+import java.io.OutputStream;
 import static com.google.common.io.MoreFiles.getFileExtension;
 import static com.google.common.io.MoreFiles.getNameWithoutExtension;
 
@@ -15,7 +21,7 @@ import java.util.UUID;
 /**
  * A file that takes its name only once it is whole and durable, and destroys nothing by that.
  *
- * @param path where to write
+ * @param path where it lies just before that
  */
 record DraftFile(Path target, Path path) {
   /** Matches the name of one that a killed process has left. */
@@ -30,16 +36,31 @@ record DraftFile(Path target, Path path) {
     Path target = exists ? file.toRealPath() : file.toAbsolutePath();
     Path draft = Files.createFile(target.resolveSibling("." + UUID.randomUUID() + ".draft"));
     draft.toFile().deleteOnExit();
-    if (exists) {
-      Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(target));
-    }
     return new DraftFile(target, draft);
   }
 
-  /** Returns the new name of an earlier file, unless this one starts with all that it held. */
-  Optional<Path> publish() throws IOException {
+  /** The draft then has no name until it is published, so a killed process leaves nothing. */
+  FileChannel open() throws IOException {
+    return path.equals(target)
+        ? FileChannel.open(path, WRITE)
+        : FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
+  }
+
+  /**
+   * Returns the new name of an earlier file, unless this one starts with all that it held.
+   *
+   * @param written from {@link #open}
+   */
+  Optional<Path> publish(FileChannel written) throws IOException {
     if (path.equals(target)) {
       return Optional.empty();
+    }
+    Files.createFile(path);
+    if (Files.exists(target)) {
+      Files.setPosixFilePermissions(path, Files.getPosixFilePermissions(target));
+    }
+    try (OutputStream named = Files.newOutputStream(path)) {
+      Channels.newInputStream(written.position(0)).transferTo(named);
     }
     FileSync.sync(path);
     Optional<Path> kept = losesSome() ? Optional.of(moveAside()) : Optional.empty();

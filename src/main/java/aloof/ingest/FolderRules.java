@@ -2,7 +2,6 @@ package aloof.ingest;
 
 import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
-import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,26 +35,26 @@ final class FolderRules {
   /** Of Spark, Hadoop, Glue and Hive. */
   private static final Pattern PART = Pattern.compile("(.*[-_])?part[-_.].*|\\d{6}_\\d.*");
 
-  private static final Pattern PLAIN_TEXT = Pattern.compile("(?i).*\\.([ctp]sv|txt)");
+  /** Hadoop's checksums of a file without bytes are only their header. */
+  private static final int EMPTY_CHECKSUMS_BYTES = 8;
 
   private FolderRules() {}
 
-  /** A job leaves these for its parts without rows. Any other empty file may be a failed export. */
+  /**
+   * Those that a job has provably left for its parts without rows. A failed copy has no bytes too,
+   * so it takes a codec's whole frame, or the job's checksums.
+   */
   static Set<Path> emptyParts(Collection<Path> files) {
-    List<Path> parts = files.stream().filter(file -> PART.matcher(name(file)).matches()).toList();
-    // Parquet keeps its footer and a codec its frame, so only plain text is whole with no bytes.
-    // A part without an extension has the format of the others like it.
-    Predicate<Path> bare = part -> !name(part).contains(".");
-    Supplier<Boolean> bareAreText =
-        Suppliers.memoize(() -> parts.stream().filter(bare).allMatch(Formats::isPlainText));
-    return parts.stream()
-        .filter(Formats::isEmpty)
-        .filter(
-            part ->
-                InputFiles.attributes(part).size() > 0
-                    || PLAIN_TEXT.matcher(name(part)).matches()
-                    || (bare.test(part) && bareAreText.get()))
+    return files.stream()
+        .filter(file -> PART.matcher(name(file)).matches() && Formats.isEmpty(file))
+        .filter(part -> InputFiles.attributes(part).size() > 0 || wasWrittenEmpty(part))
         .collect(Collectors.toSet());
+  }
+
+  private static boolean wasWrittenEmpty(Path part) {
+    Path checksums = part.resolveSibling("." + name(part) + ".crc");
+    return Files.isRegularFile(checksums)
+        && InputFiles.attributes(checksums).size() == EMPTY_CHECKSUMS_BYTES;
   }
 
   private static String name(Path path) {

@@ -75,16 +75,6 @@ final class Formats {
     }
   }
 
-  /** Whether the file is neither Parquet nor compressed. */
-  static boolean isPlainText(Path file) {
-    try (var raw = new BufferedInputStream(Files.newInputStream(file));
-        InputStream text = decompress(raw)) {
-      return text.equals(raw) && !peek(raw).startsWith("PAR1");
-    } catch (IOException | RuntimeException e) {
-      throw FileErrors.unreadable(file, e);
-    }
-  }
-
   /** Whether the file has no bytes, or none once it is decompressed. */
   static boolean isEmpty(Path file) {
     try (var raw = new BufferedInputStream(Files.newInputStream(file))) {
@@ -114,7 +104,7 @@ final class Formats {
     if (magic.isEmpty()) {
       throw new Refusal(
           file
-              + " is empty; even a file with no rows needs a header. Copy it again, or move it away.");
+              + " is empty; even a file with no rows needs a header. Copy it again. If it is an empty part of an export, move it away or give --expect-rows.");
     }
     OTHERS.forEach(
         (start, format) -> {

@@ -1,5 +1,7 @@
 package aloof.ingest;
 
+import java.nio.channels.FileChannel;
+import java.nio.channels.Channels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.ingest.csv.CsvTable;
@@ -15,7 +17,6 @@ import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,7 @@ final class RejectsFile implements AutoCloseable {
 
   private final Path file;
   private final DraftFile draft;
+  private final FileChannel channel;
   private final Listener listener;
   private final CsvWriter writer;
   private final int width;
@@ -50,7 +52,8 @@ final class RejectsFile implements AutoCloseable {
     width = columns.size();
     try {
       draft = DraftFile.of(file);
-      Writer text = new OutputStreamWriter(Files.newOutputStream(draft.path()), UTF_8);
+      channel = draft.open();
+      Writer text = new OutputStreamWriter(Channels.newOutputStream(channel), UTF_8);
       if (!sourceEncoding.equals(UTF_8)) {
         // The mark overrules --encoding when the mended file is loaded with the same options.
         text.write('\ufeff');
@@ -102,11 +105,11 @@ final class RejectsFile implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      writer.close();
+    try (writer) {
+      writer.flush();
       // The earlier rows may be in no source any more.
       draft
-          .publish()
+          .publish(channel)
           .ifPresent(
               kept -> listener.note("Note: the rows rejected earlier are now in " + kept + "."));
     } catch (IOException e) {

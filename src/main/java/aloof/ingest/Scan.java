@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.ingest.table.Operations;
 import aloof.ingest.sql.SqlTable;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
@@ -119,6 +120,9 @@ final class Scan implements AutoCloseable {
         names.add(name);
       }
     }
+    if (Operations.marksUpdates(versioning.operations())) {
+      names.add(Operations.UPDATE_COLUMN);
+    }
     return names;
   }
 
@@ -166,8 +170,13 @@ final class Scan implements AutoCloseable {
   }
 
   void read(InputFiles input, Consumer<Batch> sink) {
-    var expected = new Expected(options, schema.textIds(), features, attributes);
+    var expected = new Expected(options, schema.textIds(), features, attributes, features.isEmpty() ? schema.names() : List.of());
+    // The count shows whether a file without bytes has lost any rows.
+    boolean counted = options.declared().rows() != null && input.files().size() > 1;
     for (Path file : input.files()) {
+      if (counted && Formats.isEmpty(file)) {
+        continue;
+      }
       try (Table table = Formats.open(file, expected, options)) {
         readPart(table, sink);
       }

@@ -1,5 +1,6 @@
 package aloof.model;
 
+import java.util.regex.Matcher;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
@@ -12,8 +13,13 @@ public final class CardNumber {
   /** A spreadsheet keeps 15 digits. No card begins with 20 or 21, but a date does. */
   private static final Pattern CUT = Pattern.compile("(2[2-7]|[3-6]\\d)\\d{13}0{1,4}");
 
+  /** Whole or in groups of four, among letters or other numbers. */
+  private static final Pattern INSIDE =
+      Pattern.compile("(?<!\\d)(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:[ -]\\d{4}){3})(?!\\d)");
+
   private static final Pattern AS_FLOAT =
       Pattern.compile("\\d{13,}[.,]0+|\\d[.,]\\d{11,}[eE]\\+?0?1\\d");
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher PUNCTUATION =
       CharMatcher.forPredicate(c -> !Character.isLetterOrDigit(c)).precomputed();
   private static final CharMatcher LETTER_BUT_E =
@@ -35,6 +41,15 @@ public final class CardNumber {
         && PUNCTUATION.trimFrom(id).matches("[\\d.,eE+]+");
   }
 
+  /** The id's first part that has a card number's shape, whatever its check digit. Else empty. */
+  public static String shapeInside(String id) {
+    if (id.length() <= LEAST_DIGITS || DIGIT.countIn(id) < LEAST_DIGITS) {
+      return "";
+    }
+    Matcher inside = INSIDE.matcher(id);
+    return inside.find() ? inside.group() : "";
+  }
+
   /** Without what exports and people add: guards, quotes, separators, padding and decimals. */
   private static String digits(String id) {
     if (id.length() < LEAST_DIGITS || LETTER_BUT_E.matchesAnyOf(id)) {
@@ -48,7 +63,7 @@ public final class CardNumber {
 
   /** Leaves only the last four digits of such an id, and any other id as it is. */
   static String mask(String id) {
-    return couldBe(id) || couldBeCut(id) ? id.replaceAll("\\d(?=(?:\\D*\\d){4})", "*") : id;
+    return couldBe(id) || couldBeCut(id) || couldBe(shapeInside(id)) ? id.replaceAll("\\d(?=(?:\\D*\\d){4})", "*") : id;
   }
 
   private static boolean passesLuhn(String digits) {

@@ -69,6 +69,12 @@ final class CsvColumns {
     return wanted.stream().filter(at -> at != id && !others.contains(at)).toList();
   }
 
+  /** Those that hold numbers, also if the load doesn't read them. */
+  IntStream ofFeatures() {
+    return IntStream.concat(IntStream.of(values), expected.unread().stream().mapToInt(this::column))
+        .filter(at -> at >= 0);
+  }
+
   boolean namesId(String cell) {
     return cell.equalsIgnoreCase(expected.id());
   }

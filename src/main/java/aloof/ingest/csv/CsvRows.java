@@ -199,7 +199,7 @@ final class CsvRows {
       char first = chars[fieldStarts[rowStarts[rows]]];
       return (first == '-' || first == '(')
           && DECORATION.matcher(text(rows, 0)).matches()
-          && texts(rows).stream().allMatch(DECORATION.asMatchPredicate());
+          && texts(rows).stream().allMatch(cell -> cell.equals("-") || DECORATION.matcher(cell).matches());
     }
 
     long line() {

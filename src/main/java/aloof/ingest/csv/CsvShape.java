@@ -94,8 +94,7 @@ record CsvShape(
    * field.
    */
   CsvRows.@Nullable Break rowNames(CsvRows rows) {
-    // Ids alone show too little, since any column of numbers could hold them.
-    if (width != columns.header.size() + 1 || columns.values.length == 0) {
+    if (width != columns.header.size() + 1) {
       return null;
     }
     int[] held =
@@ -107,8 +106,10 @@ record CsvShape(
         column -> IntStream.of(held).mapToObj(row -> rows.text(row, column + 1)).toList();
     boolean records =
         shifted.apply(columns.id).stream().allMatch(this::couldBeId)
-            && IntStream.of(columns.values).mapToObj(shifted).allMatch(CsvShape::couldBeFeature);
-    return records
+            && columns.ofFeatures().mapToObj(shifted).allMatch(CsvShape::couldBeFeature);
+    // Without features, any word could be one, so the first field must be a row's number.
+    boolean numbered = IntStream.of(held).allMatch(row -> rows.text(row, 0).matches("[1-9]\\d*"));
+    return records && (columns.ofFeatures().findAny().isPresent() || numbered)
         ? new CsvRows.Break(
             rows.line(held[0]),
             "the rows have one field more than the header, which may be the first or the last; export them without row names or trailing separators")

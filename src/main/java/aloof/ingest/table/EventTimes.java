@@ -41,7 +41,10 @@ public final class EventTimes {
   /** Digits that sort as their times do. */
   private static final Pattern YEAR_FIRST = Pattern.compile("[yu]+(MMdd|DDD)H*m*s*(\\.?S+)?");
 
+  private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{2,4}\\b.*");
+
   private final boolean ordersVersions;
+  private final boolean monthFirst;
   private final ZoneId zone;
   private final @Nullable Integer unit;
   private final Function<String, Temporal> parser;
@@ -50,6 +53,7 @@ public final class EventTimes {
     this.zone = zone;
     unit = format == null ? null : UNITS.get(format);
     ordersVersions = format != null && unit == null && !YEAR_FIRST.matcher(format).matches();
+    monthFirst = format != null && format.matches("[^dyu]*[ML].*");
     parser =
         format == null || unit != null ? TimeText::parse : new TimePattern(format, zone)::parse;
   }
@@ -86,6 +90,38 @@ public final class EventTimes {
       };
     } catch (DateTimeException _) {
       throw notTime();
+    }
+  }
+
+  /** The same for a column other than the event time, which may be spelled in its own way. */
+  public @Nullable Object asOtherVersion(@Nullable Object cell) {
+    if (!ordersVersions || !(cell instanceof String text) || !YEAR_LAST.matcher(text.strip()).matches()) {
+      return cell;
+    }
+    try {
+      return parser.apply(text.strip());
+    } catch (DateTimeException _) {
+      if (monthFirst) {
+        throw new BadCell(
+            "is a date whose order of day and month is not known; export it in the form of --time-format, or as 2025-01-31T23:59:00Z");
+      }
+      return cell;
+    }
+  }
+
+  /** Whether the pattern reads these digits as a date of our times, by which they don't sort. */
+  public boolean isUnsortedDate(@Nullable Object cell) {
+    String digits = ordersVersions ? String.valueOf(cell).strip() : "";
+    // A column of integers drops the zero that a day begins with.
+    return digits.matches("\\d+") && (isRecent(digits) || isRecent("0" + digits));
+  }
+
+  private boolean isRecent(String text) {
+    try {
+      int year = LocalDate.from(parser.apply(text)).getYear();
+      return year >= 1980 && year < 2050;
+    } catch (DateTimeException | BadCell _) {
+      return false;
     }
   }
 

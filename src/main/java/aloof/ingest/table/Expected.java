@@ -9,21 +9,23 @@ import java.util.stream.Stream;
  *
  * @param others the time and the list, if the load names them
  * @param attributes no sign of a header, since a row may have such words as card and merchant too
+ * @param unread the schema's features, if only ids are read
  */
 public record Expected(
     String id,
     boolean textIds,
     List<String> features,
     List<String> others,
-    List<String> attributes) {
+    List<String> attributes,
+    List<String> unread) {
   public Expected(
-      ReadOptions options, boolean textIds, List<String> features, List<String> attributes) {
+      ReadOptions options, boolean textIds, List<String> features, List<String> attributes, List<String> unread) {
     this(
         options.idColumn(),
         textIds,
         features,
         Stream.of(options.timeColumn(), options.listColumn()).filter(Objects::nonNull).toList(),
-        attributes);
+        attributes, unread);
   }
 
   public List<String> names() {

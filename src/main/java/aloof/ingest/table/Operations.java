@@ -21,6 +21,9 @@ public final class Operations {
     Operation read(@Nullable Object cell, @Nullable Object update);
   }
 
+  /** Where Snowflake says which rows belong to updates. */
+  public static final String UPDATE_COLUMN = "METADATA$ISUPDATE";
+
   private static final String SNOWFLAKE = "metadata$action";
 
   /** What Delta Lake and Iceberg call the commit that a change belongs to. */
@@ -67,13 +70,16 @@ public final class Operations {
         || key.equals(SQL_SERVER);
   }
 
-  /**
-   * Where Snowflake says which of this column's rows belong to updates, or {@link ColumnMap#NONE}.
-   */
+  /** Whether this column of operations goes with an {@link #UPDATE_COLUMN}. */
+  public static boolean marksUpdates(@Nullable String column) {
+    return column != null && ColumnMap.key(column).equals(SNOWFLAKE);
+  }
+
+  /** The one that goes with this column of operations, or {@link ColumnMap#NONE}. */
   public static int updateColumn(Table table, String column) {
     return IntStream.range(0, table.columns().size())
-        .filter(at -> ColumnMap.key(table.columns().get(at).name()).equals("metadata$isupdate"))
-        .filter(_ -> ColumnMap.key(column).equals(SNOWFLAKE))
+        .filter(at -> ColumnMap.key(table.columns().get(at).name()).equals(ColumnMap.key(UPDATE_COLUMN)))
+        .filter(_ -> marksUpdates(column))
         .findFirst()
         .orElse(ColumnMap.NONE);
   }
@@ -142,18 +148,18 @@ public final class Operations {
 
   private static Operation ofFlag(String word) {
     return switch (word) {
-      case "true", "t", "1" -> DELETE;
-      case "false", "f", "0" -> STORE;
+      case "true", "t", "1", "1.0" -> DELETE;
+      case "false", "f", "0", "0.0" -> STORE;
       default -> ofWord(word);
     };
   }
 
   private static Operation ofNumber(String word) {
     return switch (word) {
-      case "1" -> DELETE;
-      case "2" -> STORE;
-      case "4", "5" -> AFTER;
-      case "3" -> BEFORE;
+      case "1", "1.0" -> DELETE;
+      case "2", "2.0" -> STORE;
+      case "4", "4.0", "5", "5.0" -> AFTER;
+      case "3", "3.0" -> BEFORE;
       default -> ofWord(word);
     };
   }

@@ -1,5 +1,7 @@
 package aloof.ingest.table;
 
+import java.time.DateTimeException;
+import java.time.LocalTime;
 import com.google.common.base.Strings;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -25,6 +27,11 @@ public final class TimeText {
           "(?i)(?<date>.{8,20}?)(?:T|,?\\h+|-(?=\\d\\d\\.))(?<hour>\\d\\d?)([:.])(?<minute>\\d\\d)"
               + "(?:\\3(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9})\\d{0,3})?)?"
               + "\\h?(?:(?<half>[AP])M\\b)?\\h?(?<zone>[-+A-Z].*)?");
+
+  /** ISO 8601 may leave out the separators, or the minutes. */
+  private static final Pattern SHORT_ISO =
+      Pattern.compile(
+          "(\\d{4})-?(\\d\\d)-?(\\d\\d)T(\\d\\d)(?:(\\d\\d)(\\d\\d(?:[.,]\\d+)?)?)?(Z|[-+][\\d:]+|)");
 
   /** An offset settles the time, whatever name follows it. */
   private static final Pattern OFFSET =
@@ -57,18 +64,35 @@ public final class TimeText {
     }
     Matcher parts = DATE_AND_TIME.matcher(text);
     if (!parts.matches()) {
-      return LocalDate.parse(text, DATE);
+      Matcher iso = SHORT_ISO.matcher(text);
+      return iso.matches() ? parse(inFull(iso)) : LocalDate.parse(text, DATE);
     }
     String fraction = parts.group("fraction");
-    LocalDateTime local =
-        LocalDate.parse(parts.group("date"), DATE)
-            .atTime(
-                hour(Integer.parseInt(parts.group("hour")), parts.group("half")),
-                Integer.parseInt(parts.group("minute")),
-                Integer.parseInt(Objects.requireNonNullElse(parts.group("second"), "0")),
-                fraction == null ? 0 : Integer.parseInt(Strings.padEnd(fraction, 9, '0')));
+    int hour = hour(Integer.parseInt(parts.group("hour")), parts.group("half"));
+    LocalTime time =
+        LocalTime.of(
+            hour == 24 ? 0 : hour,
+            Integer.parseInt(parts.group("minute")),
+            Integer.parseInt(Objects.requireNonNullElse(parts.group("second"), "0")),
+            fraction == null ? 0 : Integer.parseInt(Strings.padEnd(fraction, 9, '0')));
+    if (hour == 24 && !time.equals(LocalTime.MIDNIGHT)) {
+      throw new DateTimeException("A day ends at 24:00.");
+    }
+    LocalDateTime local = LocalDate.parse(parts.group("date"), DATE).plusDays(hour / 24).atTime(time);
     String zone = parts.group("zone");
     return zone == null ? local : inZone(local, zone(zone));
+  }
+
+  private static String inFull(Matcher iso) {
+    return "%s-%s-%sT%s:%s:%s%s"
+        .formatted(
+            iso.group(1),
+            iso.group(2),
+            iso.group(3),
+            iso.group(4),
+            Objects.requireNonNullElse(iso.group(5), "00"),
+            Objects.requireNonNullElse(iso.group(6), "00"),
+            iso.group(7));
   }
 
   /** The library would move a time that never was by an hour. */

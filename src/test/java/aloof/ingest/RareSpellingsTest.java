@@ -1,0 +1,58 @@
+package aloof.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.EventTimes;
+import aloof.ingest.table.Operations;
+import aloof.storage.piece.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the tools and standards that the manual names write only now and then. */
+class RareSpellingsTest {
+  private static final EventTimes TIMES = new EventTimes(null, ZoneOffset.UTC);
+
+  @ParameterizedTest
+  @CsvSource({
+    "20260701T120000Z, 2026-07-01T12:00:00Z",
+    "20260701T1230+0200, 2026-07-01T10:30:00Z",
+    "20260701T120000.25, 2026-07-01T12:00:00.250Z",
+    "2026-07-01T12Z, 2026-07-01T12:00:00Z",
+    "2026-07-01T24:00:00, 2026-07-02T00:00:00Z"
+  })
+  void theShortFormsOfIso8601AreTimes(String cell, Instant time) {
+    assertEquals(time.toEpochMilli(), TIMES.millis(cell));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2026-07-01T24:00:01", "2026-07-01T12.5Z", "20260701T1230.5Z", "20260701T123Z"})
+  void butNotAPartOfAnHourOrAMinute(String cell) {
+    assertThrows(BadCell.class, () -> TIMES.millis(cell));
+  }
+
+  /** pandas turns a column with a gap into floats. */
+  @Test
+  void aFlagMayHaveBecomeAFloat() {
+    Operations.Reader flags = Operations.reader("deleted", "lsn", TIMES);
+    assertEquals(Operation.DELETE, flags.read(1.0, null));
+    assertEquals(Operation.STORE, flags.read("0.0", null));
+    assertEquals(Operation.DELETE, Operations.reader("__$operation", "lsn", TIMES).read("1.0", null));
+    assertThrows(BadCell.class, () -> flags.read("0.5", null));
+  }
+
+  @Test
+  void sqlcmdsRuleIsAsShortAsItsNames(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b\n--,-,-\n1,2,3\n");
+    assertEquals(List.of("1:[2.0, 3.0]"), Scanned.of(Scanned.AB, file).rows);
+  }
+}
