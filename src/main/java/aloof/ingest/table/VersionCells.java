@@ -25,6 +25,9 @@ public final class VersionCells {
   /** Unlike a spreadsheet's 2.3E+07, it leaves out only final zeros. */
   private static final Pattern JAVA_FLOAT = Pattern.compile("\\d\\.\\d{1,16}E\\d\\d?");
 
+  /** As Python spells a whole float. */
+  private static final Pattern OTHER_FLOAT = Pattern.compile(".*(\\.0|[eE]\\+?\\d+)");
+
   private VersionCells() {}
 
   public static Version read(@Nullable Object cell, NumberText spelling) {
@@ -79,7 +82,8 @@ public final class VersionCells {
       if (JAVA_FLOAT.matcher(text).matches()) {
         return ofFloat(number.doubleValue(), 0x1p53);
       }
-      if (number.scale() < 0) {
+      if (number.scale() < 0
+          || (number.abs().doubleValue() >= 0x1p53 && OTHER_FLOAT.matcher(text).matches())) {
         throw rounded();
       }
       return Version.of(number, false);
