@@ -60,4 +60,12 @@ class ListOrdersTest {
     bank.putInForce(2, schema(false, "x", "z", "y"));
     assertEquals(1, load("[1,3,2]"));
   }
+
+  @Test
+  void anyLoadOfAnEarlierReleaseMayHaveBeenAList() throws IOException {
+    bank.storeAsEarlierRelease(1, 1, 2, 3);
+    bank.putInForce(2, schema(false, "x", "z", "y"));
+    assertRefused("--list-order x,z,y", () -> load("[1,2,3]"));
+    assertEquals(1, load("[1,3,2]", "x,z,y", false));
+  }
 }

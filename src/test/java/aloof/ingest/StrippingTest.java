@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import java.util.ArrayList;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -27,10 +28,20 @@ class StrippingTest {
       new TestBank(new Schema(Scanned.AB.features(), false, List.of("card")));
 
   private LoadReceipt load(String csv, LoadOptions options) throws IOException {
-    var file = new InputFiles(List.of(Files.writeString(dir.resolve("a.csv"), csv)));
+    return load(List.of(csv), options).stored();
+  }
+
+  private Receipt load(List<String> csvs, LoadOptions options) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String csv : csvs) {
+      files.add(Files.writeString(dir.resolve(files.size() + ".csv"), csv));
+    }
     return new Loader(bank.client(), LoadKeys.random(), Listener.SILENT)
-        .files(file, dir, options)
-        .stored();
+        .files(new InputFiles(files), dir, options);
+  }
+
+  private static LoadOptions dry(LoadOptions real) {
+    return new LoadOptions(real.read(), false, true, false, null, real.versioning(), real.accepted());
   }
 
   @BeforeEach
@@ -74,5 +85,23 @@ class StrippingTest {
     String rows = "id,a,b,card,at\n3,2,2,5,2024-01-01\n";
     assertRefused("'card' is announced as a feature", () -> load(rows, TIMED));
     assertEquals(1, load(rows, TIMED.with(MEANT)).getAdded());
+  }
+
+  @Test
+  void aFileOfNewIdsMayLackWhatAnotherReplacesWith() throws IOException {
+    var files = List.of("id,a,b,card,at\n1,2,2,6,2024-01-01\n", "id,a,b,at\n3,2,2,2024-01-01\n");
+    assertEquals(2, load(files, dry(TIMED)).accepted());
+    assertEquals(2, load(files, TIMED).accepted());
+  }
+
+  @Test
+  void aDryRunRefusesTheSame() throws IOException {
+    for (Versioning versions : List.of(Versioning.NONE, new Versioning("a", null, null))) {
+      String lacksCard = "id,a,b,at\n1,2,2,2024-01-01\n";
+      assertRefused("no column 'card'", () -> load(lacksCard, dry(TIMED.with(versions))));
+      assertRefused("--time-column", () -> load("id,a,b,card\n1,2,2,5\n", dry(UNTIMED.with(versions))));
+      load(lacksCard, dry(TIMED.with(versions).with(MEANT)));
+      load("id,a,b\n2,2,2\n3,2,2\n", dry(UNTIMED.with(versions)));
+    }
   }
 }

@@ -314,11 +314,19 @@ abstract class WatermarkCases {
     bank.store(1, 1, 2);
     database.execute("UPDATE t SET mark = 1");
     assertRefused("--adopt take", this::night);
+    choice = Choice.KEEP;
+    assertEquals(List.of(), night());
+    assertEquals(Set.of(1), bank.records().keySet());
+    choice = Choice.ASK;
+    assertRefused("--adopt take", this::night);
     choice = Choice.TAKE;
     assertEquals(List.of(1), night());
+    assertEquals(Set.of(), bank.records().keySet());
     choice = Choice.ASK;
     bank.store(1, 1, 2);
     assertEquals(List.of(), night());
+    database.execute("UPDATE t SET mark = 2");
+    assertEquals(List.of(1), night());
   }
 
   @Test

@@ -1,5 +1,8 @@
 package aloof.storage.replica;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
 import aloof.model.Schema;
 import aloof.proto.CatalogQuery;
 import aloof.proto.LoadReceipt;
@@ -41,6 +44,21 @@ public final class TestBank {
 
   public void store(int id, double... values) {
     bank.load(Map.of(bank.id(id), SimBank.Row.of(values)));
+  }
+
+  /** With the receipt that release 0.5.0 would have left. */
+  public void storeAsEarlierRelease(int id, double... values) {
+    bank.steps.withhold = CatalogCommand::hasCommit;
+    assertThrows(Unavailable.class, () -> store(id, values));
+    bank.steps.withhold = _ -> false;
+    CatalogCommand.Builder old = bank.steps.withheld.getFirst().toBuilder();
+    old.getCommitBuilder().clearIfLife().getReceiptBuilder().setPieceFormat(2);
+    bank.steps.withheld.addFirst(old.build());
+    bank.deliverLate();
+  }
+
+  public void beforeNextCommit(Runnable event) {
+    bank.steps.beforeNext(CatalogCommand::hasCommit, event);
   }
 
   public void delete(Integer... ids) {

@@ -1,0 +1,153 @@
+package aloof.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static aloof.ingest.Scanned.assertRefused;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Refusal;
+import aloof.storage.replica.TestBank;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The two rows of an update are in different files. A row's values are its version. */
+class SplitUpdatesTest {
+  @TempDir Path dir;
+  private TestBank bank = new TestBank(Scanned.AB);
+  private final List<String> notes = new ArrayList<>();
+
+  private static String row(int id, int version, String action, String isUpdate) {
+    return "%d,%d,%2$d,%2$d,%s,%s".formatted(id, version, action, isUpdate);
+  }
+
+  private static String insert(int id) {
+    return row(id, 1, "INSERT", "FALSE");
+  }
+
+  private static String before(int id) {
+    return row(id, 2, "DELETE", "TRUE");
+  }
+
+  private static String after(int id) {
+    return row(id, 2, "INSERT", "TRUE");
+  }
+
+  private void load(String... rows) throws IOException {
+    String csv = "id,a,b,v,METADATA$ACTION,METADATA$ISUPDATE\n" + String.join("\n", rows);
+    new Loader(bank.client(), LoadKeys.random(), notes::add)
+        .files(
+            new InputFiles(List.of(Files.writeString(dir.resolve("in.csv"), csv))),
+            dir,
+            LoadOptions.INGEST.with(new Versioning("v", "METADATA$ACTION", null)));
+  }
+
+  private Map<Integer, Integer> held() {
+    return Maps.transformValues(bank.records(), values -> values.getFirst().intValue());
+  }
+
+  @Test
+  void aRecordStaysUntilItsUpdateIsWholeHoweverOftenTheFilesCome() throws IOException {
+    bank.store(1, 1, 1);
+    load(insert(2), insert(3));
+    for (int repeat = 0; repeat < 2; repeat++) {
+      load(before(1), before(1), after(2), before(3), insert(4), before(4), before(9));
+      assertEquals(Map.of(1, 1, 2, 2, 3, 1, 4, 1), held());
+    }
+    assertTrue(notes.toString().contains("3 updates have only their DELETE"), notes::toString);
+    load(after(1), before(2), after(3), after(4), after(9));
+    assertEquals(Map.of(1, 2, 2, 2, 3, 2, 4, 2, 9, 2), held());
+  }
+
+  @Test
+  void aChangeOfTheIdMustComeInOneLoad() throws IOException {
+    load(insert(1), insert(2));
+    load(before(1));
+    assertRefused("together", () -> load(after(11)));
+    assertRefused("together", () -> load(after(11), before(2)));
+    assertEquals(Map.of(1, 1, 2, 1), held());
+    load(before(1), after(11));
+    load(after(11));
+    assertEquals(Map.of(2, 1, 11, 2), held());
+  }
+
+  @Test
+  void alsoIfTheNewIdComesFirst() throws IOException {
+    load(insert(1));
+    load(after(11));
+    assertRefused("together", () -> load(before(1)));
+    load(before(1), after(11));
+    assertEquals(Map.of(11, 2), held());
+  }
+
+  @Test
+  void orWhileTheOtherHalfIsBeingLoaded() throws IOException {
+    load(insert(1));
+    bank.beforeNextCommit(() -> assertDoesNotThrow(() -> load(before(1))));
+    assertRefused("together", () -> load(after(11)));
+  }
+
+  @Test
+  void anImageFromAfterUnderAnIdInUseExcusesNoneFromBefore() throws IOException {
+    load(insert(1), insert(2));
+    String[] cut = {row(1, 2, "update_postimage", ""), row(2, 2, "update_preimage", "")};
+    assertRefused("2 has an image from before", () -> load(cut));
+    load(Stream.concat(Stream.of(cut), Stream.of(row(1, 2, "-U", ""), row(2, 2, "+U", ""))).toArray(String[]::new));
+    assertEquals(Map.of(1, 2, 2, 2), held());
+  }
+
+  @Test
+  void butAnExportThatWasLoadedFirstMayHoldTheNewId() throws IOException {
+    bank.store(11, 2, 2);
+    load(row(1, 2, "-U", ""), row(11, 2, "+U", ""));
+    assertEquals(Map.of(11, 2), held());
+  }
+
+  /** Each batch's files come in any order. After a refusal they are loaded together. */
+  @Test
+  void aStreamThatIsCutAnywhereEndsAsItsSource() throws IOException {
+    int refused = 0;
+    for (int seed = 0; seed < Integer.getInteger("stories", 60); seed++) {
+      var dice = new Random(seed);
+      bank = new TestBank(Scanned.AB);
+      Map<Integer, Integer> source = new TreeMap<>(Map.of(1, 1, 2, 1, 3, 1, 4, 1));
+      load(insert(1), insert(2), insert(3), insert(4));
+      for (int version = 2; version <= 4; version++) {
+        List<String> rows = new ArrayList<>();
+        boolean changesIds = false;
+        for (int id : List.copyOf(source.keySet())) {
+          int next = dice.nextInt(8) == 0 ? id + 10 : id;
+          changesIds |= next != id;
+          rows.addAll(List.of(row(id, version, "DELETE", "TRUE"), row(next, version, "INSERT", "TRUE")));
+          source.remove(id);
+          source.put(next, version);
+        }
+        Collections.shuffle(rows, dice);
+        String story = "seed " + seed + ": " + rows;
+        try {
+          for (List<String> file : Lists.partition(rows, dice.nextInt(1, 6))) {
+            load(file.toArray(String[]::new));
+            assertTrue(changesIds || held().keySet().equals(source.keySet()), story);
+          }
+        } catch (Refusal _) {
+          assertTrue(changesIds, story);
+          refused++;
+          load(rows.toArray(String[]::new));
+        }
+        assertEquals(source, held(), story);
+      }
+    }
+    assertTrue(refused > 20, "only " + refused);
+  }
+}
