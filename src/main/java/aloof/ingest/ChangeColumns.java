@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.ingest.sql.SqlTable;
 import java.util.function.Predicate;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
@@ -65,6 +66,8 @@ record ChangeColumns(
     boolean isTime =
         timeColumn != null && ColumnMap.require(table, timeColumn, "--time-column") == version;
     Operation usual = delete ? Operation.DELETE : Operation.STORE;
+    Operations.Reader said =
+        opName == null ? (_, _) -> usual : Operations.reader(opName, given.versionColumn(), times);
     List<Integer> own =
         Stream.of(version, op, update)
             .filter(column -> column != ColumnMap.NONE && !layout.wanted().contains(column))
@@ -77,7 +80,8 @@ record ChangeColumns(
         op,
         update,
         Operations.marksUpdates(opName),
-        opName == null ? (_, _) -> usual : Operations.reader(opName, given.versionColumn(), times),
+        // A query's rows are of one snapshot, so no half of an update is still to come.
+        table instanceof SqlTable ? (cell, flag) -> said.read(cell, flag).inWholeSource() : said,
         own,
         filter);
   }

@@ -1,5 +1,7 @@
 package aloof.ingest;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import aloof.ingest.table.ColumnMap;
 import aloof.model.Refusal;
 import aloof.storage.load.BankClient;
@@ -37,15 +39,29 @@ final class ListOrders {
       }
       return;
     }
-    // The names themselves may not fit a note.
-    List<String> order = features.stream().map(ListOrders::hash).toList();
-    if (!bank.noteNames(NOTES).stream()
-        .flatMap(name -> bank.note(name).stream())
-        .allMatch(note -> lengthTells(Splitter.on(',').splitToList(note.toStringUtf8()), order))) {
+    List<List<String>> earlier =
+        bank.noteNames(NOTES).stream()
+            .flatMap(name -> bank.note(name).stream())
+            .map(note -> Splitter.on(',').splitToList(note.toStringUtf8()))
+            .toList();
+    List<List<String>> unnoted = new ArrayList<>(List.of(hashes(features)));
+    if (earlier.isEmpty()) {
+      // Earlier releases noted nothing, so any of their loads may have been a list.
+      bank.earlierOrders().forEach(names -> unnoted.add(hashes(names)));
+    }
+    if (!Stream.concat(earlier.stream(), unnoted.stream())
+        .allMatch(order -> lengthTells(order, unnoted.getFirst()))) {
       throw refusal("than earlier lists had", wanted);
     }
-    String note = String.join(",", order);
-    notes.accept(NOTES + hash(note), ByteString.copyFromUtf8(note));
+    for (List<String> order : unnoted) {
+      String note = String.join(",", order);
+      notes.accept(NOTES + hash(note), ByteString.copyFromUtf8(note));
+    }
+  }
+
+  /** The names themselves may not fit a note. */
+  private static List<String> hashes(List<String> names) {
+    return names.stream().map(ListOrders::hash).toList();
   }
 
   /** If features were only appended or only dropped, an outdated list has the wrong length. */

@@ -32,7 +32,14 @@ public interface LoadKeys {
 
   /** The caller's own key, which makes a repeated load a no-op with the first one's receipt. */
   static LoadKeys given(String key) {
-    return _ -> () -> key;
+    return new Given(key);
+  }
+
+  record Given(String value) implements LoadKeys {
+    @Override
+    public Key take(String fingerprint) {
+      return () -> value;
+    }
   }
 
   /** No load resumes. */

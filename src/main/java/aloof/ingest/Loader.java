@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.storage.load.StripCheck;
 import static java.util.Objects.requireNonNull;
 
 import aloof.ingest.sql.SqlSource;
@@ -268,37 +269,59 @@ public final class Loader {
    */
   private Receipt load(String fingerprint, Job job, Columns columns) {
     LoadOptions options = job.options();
-    if (options.dryRun()) {
+    if (!options.dryRun()) {
+      return withLoad(
+          fingerprint, options.delete(), columns.wanted(), load -> fill(load, job, columns));
+    }
+    Optional<Load> used =
+        keys instanceof LoadKeys.Given(String key)
+            ? bank.recall(key, options.delete())
+            : Optional.empty();
+    if (used.isEmpty()) {
       return dryRun(job, columns);
     }
-    return withLoad(
-        fingerprint,
-        options.delete(),
-        columns.wanted(),
-        load -> {
-          if (load.committed().isPresent() && job.query() != 0) {
-            return repeatQuery(load.committed().get(), job);
-          }
-          if (job.rules() == null) {
-            return store(job, columns, load, load::add, _ -> load.commit());
-          }
-          try (VersionedLoad rows = bank.versioned(job.rules(), load.schema(), true, job.folder());
-              var rulings = new Rulings(load.schema(), job.rules(), job.folder())) {
-            Receipt receipt =
-                store(
-                    job,
-                    columns,
-                    load,
-                    rows::add,
-                    passedOver ->
-                        rows.commit(
-                            load,
-                            passedOver,
-                            rulings.andThen(hearer(job, load.schema(), columns, load::note))));
-            rulings.note().ifPresent(listener::note);
-            return receipt;
-          }
-        });
+    try (Load first = used.get()) {
+      first.committed().ifPresent(this::requireStanding);
+      Receipt repeat = fill(first, job, columns);
+      listener.note("Note: these rows are loaded under this key, so a load would change nothing.");
+      return repeat.asDryRun();
+    }
+  }
+
+  private Receipt fill(Load load, Job job, Columns columns) {
+    if (load.committed().isPresent() && job.query() != 0) {
+      return repeatQuery(load.committed().get(), job);
+    }
+    if (job.rules() == null) {
+      return store(job, columns, load, load::add, _ -> load.commit());
+    }
+    try (VersionedLoad rows = bank.versioned(job.rules(), load.schema(), true, job.folder());
+        var rulings = new Rulings(load.schema(), job.rules(), job.folder())) {
+      Receipt receipt =
+          store(
+              job,
+              columns,
+              load,
+              rows::add,
+              passedOver ->
+                  rows.commit(
+                      load,
+                      passedOver,
+                      rulings.andThen(hearer(job, load.schema(), columns, load::note))));
+      notePassedOver(rulings, rows);
+      return receipt;
+    }
+  }
+
+  private void notePassedOver(Rulings rulings, VersionedLoad rows) {
+    rulings.note().ifPresent(listener::note);
+    if (rows.waitingHalves() > 0) {
+      listener.note(
+          String.format(
+              Locale.ROOT,
+              "Note: %,d updates have only their DELETE here. Their records stay as they are, so load the files with the rest.",
+              rows.waitingHalves()));
+    }
   }
 
   /**
@@ -325,20 +348,30 @@ public final class Loader {
 
   private Receipt dryRun(Job job, Columns columns) {
     Schema schema = columns.wanted();
+    LoadOptions options = job.options();
+    boolean mayStrip = !options.delete() && !options.accepted().stripping();
+    StripCheck stripping =
+        bank.stripCheck(
+            schema, mayStrip && options.read().timeColumn() == null && !knownToLackTimes());
     if (job.rules() == null) {
       try (var ids = new DuplicateIds()) {
-        Checked checked = check(schema, columns, job, ids::add, (_, _) -> {});
-        if (!job.options().delete()) {
+        Consumer<Batch> rows = ids::add;
+        Checked checked =
+            check(schema, columns, job, mayStrip ? rows.andThen(stripping::add) : rows, (_, _) -> {});
+        if (!options.delete()) {
           ids.check(schema);
         }
+        stripping.refuseStripping(checked.lacks());
         return new Receipt(checked.accepted(), checked.rejected(), checked.warnings(), null, false);
       }
     }
     try (VersionedLoad rows = bank.versioned(job.rules(), schema, true, job.folder());
         var rulings = new Rulings(schema, job.rules(), job.folder())) {
       Checked checked = check(schema, columns, job, rows::add, (_, _) -> {});
-      rows.judge(rulings.andThen(hearer(job, schema, columns, (_, _) -> {})));
-      rulings.note().ifPresent(listener::note);
+      VersionedLoad.Hearer hearer = rulings.andThen(hearer(job, schema, columns, (_, _) -> {}));
+      rows.judge(checked.lacks().equals(Lacks.NOTHING) ? hearer : hearer.andThen(stripping));
+      stripping.refuseStripping(checked.lacks());
+      notePassedOver(rulings, rows);
       long passedOver = checked.accepted() + checked.passedOver() - rulings.taken();
       return new Receipt(
           rulings.taken(), checked.rejected(), checked.warnings(), null, false, 0, passedOver);
@@ -532,10 +565,14 @@ public final class Loader {
   }
 
   /** The note spares a bank without times a count of all its records at each load. */
-  private boolean hasTimes(LoadOptions options, BiConsumer<String, ByteString> notes) {
+  private boolean knownToLackTimes() {
     BankClient.Note known = bank.readNote(TIMES_NOTE);
     // An undo may have brought records with times back.
-    if (known.value().equals(Optional.of(UNTIMED)) && bank.undosAfter(known.version()).isEmpty()) {
+    return known.value().equals(Optional.of(UNTIMED)) && bank.undosAfter(known.version()).isEmpty();
+  }
+
+  private boolean hasTimes(LoadOptions options, BiConsumer<String, ByteString> notes) {
+    if (knownToLackTimes()) {
       return false;
     }
     try {
@@ -575,7 +612,11 @@ public final class Loader {
         return receipt;
       } catch (Refusal | Scan.OptionalMissing refusal) {
         key.forget();
-        load.abort();
+        if (keys instanceof LoadKeys.Given) {
+          load.abortRefused();
+        } else {
+          load.abort();
+        }
         throw refusal;
       }
     }

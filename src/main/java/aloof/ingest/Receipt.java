@@ -49,6 +49,10 @@ public record Receipt(
     return new Receipt(accepted, rejected, warnings, stored, repeated, answered, passedOver);
   }
 
+  Receipt asDryRun() {
+    return new Receipt(accepted, rejected, warnings, null, repeated, 0, passedOver);
+  }
+
   public enum Outcome {
     @JsonProperty("committed")
     COMMITTED,

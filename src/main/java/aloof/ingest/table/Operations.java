@@ -1,5 +1,7 @@
 package aloof.ingest.table;
 
+import static aloof.storage.piece.Operation.SECOND_HALF;
+import static aloof.storage.piece.Operation.FIRST_HALF;
 import static aloof.storage.piece.Operation.AFTER;
 import static aloof.storage.piece.Operation.BEFORE;
 import static aloof.storage.piece.Operation.CLEAR;
@@ -104,7 +106,10 @@ public final class Operations {
       if (Values.isEmpty(update)) {
         return net && said == DELETE ? CLEAR : said;
       }
-      return !said.stores() && Values.number(update, NumberText.POINT) != 0 ? CLEAR : said;
+      if (Values.number(update, NumberText.POINT) == 0) {
+        return said;
+      }
+      return said.stores() ? SECOND_HALF : FIRST_HALF;
     };
   }
 

@@ -38,9 +38,14 @@ public final class Grounds {
         .build();
   }
 
+  /** Whether a release before 0.6.0 has made this load. */
+  public static boolean isBeforeSixth(LoadReceipt load) {
+    return load.getPieceFormat() < FIRST_PIECE_FORMAT;
+  }
+
   /** Whether a release that noted no grounds has passed over rows of these files. */
   static boolean areUnknown(LoadReceipt load) {
-    return load.getPieceFormat() < FIRST_PIECE_FORMAT
+    return isBeforeSixth(load)
         && load.getPassedOver() > 0
         && load.getQuery() == 0;
   }

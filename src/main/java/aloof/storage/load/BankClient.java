@@ -1,5 +1,7 @@
 package aloof.storage.load;
 
+import aloof.storage.catalog.Grounds;
+import aloof.proto.CatalogReply;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -211,6 +213,52 @@ public final class BankClient {
   }
 
   /**
+   * For a dry run: the load that this key was committed by, to compare rows with. Unlike a repeat,
+   * it leaves no trace, so no undo gives way to it.
+   */
+  public Optional<Load> recall(String key, boolean deletion) {
+    return receipt(key)
+        .map(first -> CatalogReply.newBuilder().setResult(CatalogResult.newBuilder().setReceipt(first)))
+        .map(
+            reply ->
+                new Load(
+                    claim(key, deletion),
+                    reply.setUpdate(state()).build(),
+                    BankSchemas::required,
+                    bundleUnderBytes,
+                    Optional.empty(),
+                    peers,
+                    scheduler));
+  }
+
+  /**
+   * For a dry run of rows with these columns.
+   *
+   * @param lacksTime whether they have no event times, and stored records may
+   */
+  public StripCheck stripCheck(Schema columns, boolean lacksTime) {
+    CatalogUpdate state = state();
+    return new StripCheck(
+        columns,
+        lacksTime,
+        state.getHead().getLayout().getPartitions(),
+        new IdLookup(VersionRules.getDefaultInstance(), columns.attributes(), state, peers, scheduler));
+  }
+
+  /** The orders of features in which releases before 0.6.0 have loaded, as far as receipts go back. */
+  public List<List<String>> earlierOrders() {
+    List<LoadReceipt> loads = loads(Integer.MAX_VALUE);
+    CatalogHead head = state().getHead();
+    return loads.stream()
+        .filter(load -> Grounds.isBeforeSixth(load) && load.getAdded() + load.getReplaced() > 0)
+        .filter(load -> load.getUndoes() == 0 && !load.getDeletion() && !load.getExpiry())
+        .map(LoadReceipt::getColumns)
+        .distinct()
+        .map(number -> BankSchemas.columns(head, number).names())
+        .toList();
+  }
+
+  /**
    * Gathers rows with versions.
    *
    * @param keepValues false if they are only to be judged
@@ -306,6 +354,10 @@ public final class BankClient {
 
   /** The same, for a load that builds on it. */
   public Note readNote(String name) {
+    return readNote(name, peers);
+  }
+
+  static Note readNote(String name, BankCaller peers) {
     LoadNote note = peers.awaitCatalog(BankCalls.NOTE, LoadNote.newBuilder().setName(name).build());
     return new Note(
         name,

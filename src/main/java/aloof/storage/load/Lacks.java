@@ -1,5 +1,7 @@
 package aloof.storage.load;
 
+import aloof.model.Schema;
+import java.util.function.BooleanSupplier;
 import aloof.model.Refusal;
 import aloof.proto.RivalQuery;
 import java.util.List;
@@ -8,14 +10,20 @@ import java.util.List;
 public record Lacks(boolean time, List<String> attributes) {
   public static final Lacks NOTHING = new Lacks(false, List.of());
 
-  /** Refuses the load if one of those records has any of it. */
-  void refuseStripping(LoadReview review) {
-    if (time && review.isContested(RivalQuery.newBuilder().setWithTime(true).build(), 0)) {
+  /** Refuses the load if one of those records has any of it, and its new row has not. */
+  void refuseStripping(Schema rows, LoadReview review) {
+    var query = RivalQuery.newBuilder().addAllNewAttributes(rows.attributes()).build();
+    refuse(
+        () -> review.isContested(query.toBuilder().setWithTime(true).build(), 0),
+        () -> review.isContested(query.toBuilder().addAllWithAttributes(attributes).build(), 0));
+  }
+
+  void refuse(BooleanSupplier stripsTime, BooleanSupplier stripsAttribute) {
+    if (time && stripsTime.getAsBoolean()) {
       throw new Refusal(
           "The load names no time column, and would replace records that have event times. Give --time-column, or --accept-stripping if they are to lose them.");
     }
-    var withAny = RivalQuery.newBuilder().addAllWithAttributes(attributes).build();
-    if (!attributes.isEmpty() && review.isContested(withAny, 0)) {
+    if (!attributes.isEmpty() && stripsAttribute.getAsBoolean()) {
       throw new Refusal(
           "The load has no column '%s', and would replace records that have such an attribute. Add it, or give --accept-stripping if they are to lose it."
               .formatted(String.join("' or '", attributes)));

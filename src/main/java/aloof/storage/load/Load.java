@@ -1,6 +1,5 @@
 package aloof.storage.load;
 
-import aloof.model.Conflict;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -80,6 +79,9 @@ public final class Load implements AutoCloseable {
 
   private record Sending(CompletableFuture<Sent> task, long bytes) {}
 
+  /** A note by which the rows were chosen, and the value to give it if that is another. */
+  record Premise(BankClient.Note read, Optional<ByteString> next) {}
+
   private final String key;
   private final boolean deletion;
   private final Optional<Precondition> precondition;
@@ -101,12 +103,13 @@ public final class Load implements AutoCloseable {
   private final List<LoadNote> requiredNotes = new ArrayList<>();
   private final Magnitudes magnitudes;
   private Lacks lacks = Lacks.NOTHING;
+  private @Nullable Premise premise;
   private long renewedNanos;
   private long revision;
   private boolean ended;
 
-  /** Its etag was refused, which says nothing against another request under its key. */
-  private boolean gaveWay;
+  /** Its rows or its etag were refused, which says nothing against another request under its key. */
+  private boolean refused;
 
   /**
    * Begins the load.
@@ -122,12 +125,34 @@ public final class Load implements AutoCloseable {
       Optional<Precondition> precondition,
       BankCaller peers,
       Scheduler scheduler) {
+    this(
+        claim,
+        peers.awaitCatalog(
+            BankCalls.COMMAND, CatalogCommand.newBuilder().setBegin(claim.getKey()).build()),
+        columns,
+        bundleUnderBytes,
+        precondition,
+        peers,
+        scheduler);
+  }
+
+  /**
+   * @param reply the catalog's to the load's beginning
+   */
+  Load(
+      LoadReceipt claim,
+      CatalogReply reply,
+      Function<CatalogHead, Schema> columns,
+      long bundleUnderBytes,
+      Optional<Precondition> precondition,
+      BankCaller peers,
+      Scheduler scheduler) {
     this.claim = claim;
     this.key = claim.getKey();
     this.deletion = claim.getDeletion();
     this.peers = peers;
     this.scheduler = scheduler;
-    CatalogReply reply = command(CatalogCommand.newBuilder().setBegin(key));
+    this.revision = reply.getResult().getRevision();
     this.precondition = precondition.map(given -> given.begunAt(reply.getUpdate().getSeen()));
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
@@ -215,6 +240,13 @@ public final class Load implements AutoCloseable {
     claim = (grounds == null ? changed.clearGrounds() : changed.setGrounds(grounds)).build();
   }
 
+  /** Has the rows chosen anew if another load or an undo changes this note first. */
+  void restOnNote(Premise chosenBy) {
+    premise = chosenBy;
+    notes.remove(chosenBy.read().name());
+    chosenBy.next().ifPresent(value -> note(chosenBy.read().name(), value));
+  }
+
   /** Has the commit refused if it would strip any of this from a stored record. */
   public void refuseToStrip(Lacks lacking) {
     lacks = lacking;
@@ -233,8 +265,11 @@ public final class Load implements AutoCloseable {
    * since it was read.
    */
   public void require(BankClient.Note read) {
-    requiredNotes.add(
-        LoadNote.newBuilder().setName(read.name()).setPosition(read.version()).build());
+    requiredNotes.add(condition(read));
+  }
+
+  private static LoadNote condition(BankClient.Note read) {
+    return LoadNote.newBuilder().setName(read.name()).setPosition(read.version()).build();
   }
 
   /** Returns once the load is durable and in every later snapshot. */
@@ -263,16 +298,25 @@ public final class Load implements AutoCloseable {
   /** Gives the load up, which frees its pieces. It has no effect once the load is committed. */
   public void abort() {
     ended = true;
+    if (begun.hasReceipt()) {
+      return;
+    }
     try {
       peers.askCatalog(
           BankCalls.COMMAND,
           CatalogCommand.newBuilder()
               .setAbortTicket(begun.getTicket())
-              .setUnlessShared(gaveWay)
+              .setUnlessShared(refused)
               .build());
     } catch (Unavailable e) {
       // It can't commit by itself, and its ticket runs out within a day.
     }
+  }
+
+  /** The same after a refusal. The pieces stay if another request has come under this key. */
+  public void abortRefused() {
+    refused = true;
+    abort();
   }
 
   /** Takes no more rows. A load that is neither committed nor aborted can be resumed for a day. */
@@ -292,7 +336,7 @@ public final class Load implements AutoCloseable {
       ended = false;
       return result;
     } catch (Refusal | Uploader.DisksFull e) {
-      gaveWay = e instanceof Conflict;
+      refused = e instanceof Refusal;
       abort();
       throw e;
     }
@@ -345,6 +389,9 @@ public final class Load implements AutoCloseable {
                     .setIds(rows - checked.getRepeats())
                     .setPieceFormat(PieceBuilder.FORMAT)
                     .setDigest(digest));
+    if (premise != null) {
+      commit.addIfNotes(condition(premise.read()));
+    }
     if (!deletion) {
       commit.setColumns(schema.toMessage()).putAllLargest(magnitudes.byName());
     }
@@ -352,7 +399,7 @@ public final class Load implements AutoCloseable {
       return Optional.empty();
     }
     if (replaced > 0) {
-      lacks.refuseStripping(review);
+      lacks.refuseStripping(schema, review);
     }
     return submit(commit, chosenAt);
   }
@@ -404,6 +451,10 @@ public final class Load implements AutoCloseable {
       reply = command(CatalogCommand.newBuilder().setCommit(commit));
     }
     if (reply.getResult().getNoteReplaced()) {
+      if (premise != null
+          && !BankClient.readNote(premise.read().name(), peers).equals(premise.read())) {
+        return Optional.empty();
+      }
       abort();
       throw new Unavailable(
           "Another load or an undo has moved the watermark meanwhile. Nothing was stored: load again.");
@@ -465,7 +516,7 @@ public final class Load implements AutoCloseable {
         || sending.stream().mapToLong(Sending::bytes).sum() >= maxSendingBytes) {
       awaitAnySent();
     }
-    if (scheduler.nanos() - renewedNanos > RENEW_AFTER.toNanos()) {
+    if (!begun.hasReceipt() && scheduler.nanos() - renewedNanos > RENEW_AFTER.toNanos()) {
       command(CatalogCommand.newBuilder().setBegin(key));
       renewedNanos = scheduler.nanos();
     }

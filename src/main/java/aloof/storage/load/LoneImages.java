@@ -8,8 +8,7 @@ import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.EnumSet;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,19 +16,26 @@ import java.util.TreeMap;
 /**
  * Refuses a load in which half of an update would delete a record. An update that changes an id
  * leaves an image from before alone under the old id, and one from after alone under the new. So a
- * version with more lone images from before than from after has lost some of its rows.
+ * version with more lone images from before than from after has lost some of its rows. An image from
+ * after whose id was in use has lost its own, and excuses none.
  */
 final class LoneImages implements VersionedLoad.Hearer {
   private final Offers offers;
   private final Schema schema;
+  private final IdLookup lookup;
 
   /** The versions at which an image from before would delete, each with one such id. */
   private final Map<Version, RecordId> deleting = new TreeMap<>();
 
   private final Multiset<Version> before = HashMultiset.create();
   private final Multiset<Version> after = HashMultiset.create();
+  private final Multiset<Version> afterWithNewId = HashMultiset.create();
 
-  LoneImages(Offers offers, Schema schema) {
+  /** Those at which the id has a record to lose. */
+  private final Set<Version> endingRecords = new HashSet<>();
+
+  LoneImages(Offers offers, Schema schema, IdLookup lookup) {
+    this.lookup = lookup;
     this.offers = offers;
     this.schema = schema;
   }
@@ -54,10 +60,21 @@ final class LoneImages implements VersionedLoad.Hearer {
     if (deleting.isEmpty()) {
       return;
     }
-    offers.shares().forEach(share -> count(offers.all(share)));
+    for (Offers.Share share : offers.shares()) {
+      LoneRow.find(
+              offers.all(share),
+              Operation.BEFORE,
+              Operation.AFTER,
+              deleting::containsKey,
+              share.partition(),
+              lookup)
+          .forEach(this::count);
+    }
     deleting.forEach(
         (version, id) -> {
-          if (before.count(version) > after.count(version)) {
+          // An export that was loaded first may already hold the new id, and then not the old.
+          var excusing = endingRecords.contains(version) ? afterWithNewId : after;
+          if (before.count(version) > excusing.count(version)) {
             throw new Refusal(
                 "The id %s has an image from before the update of version %s, and the load lacks an image from after it. Load it together with the file that has the rest. If the record is to go, make that row a deletion."
                     .formatted(schema.formatMasked(id), version));
@@ -65,22 +82,16 @@ final class LoneImages implements VersionedLoad.Hearer {
         });
   }
 
-  private void count(List<Offer> sorted) {
-    Set<Operation> seen = EnumSet.noneOf(Operation.class);
-    for (int at = 0; at < sorted.size(); at++) {
-      Offer offer = sorted.get(at);
-      seen.add(offer.operation());
-      if (at + 1 < sorted.size() && offer.sameIdAndVersion(sorted.get(at + 1))) {
-        continue;
-      }
-      if (seen.size() == 1 && deleting.containsKey(offer.version())) {
-        if (offer.operation() == Operation.BEFORE) {
-          before.add(offer.version());
-        } else if (offer.operation() == Operation.AFTER) {
-          after.add(offer.version());
-        }
-      }
-      seen.clear();
+  private void count(LoneRow lone) {
+    Version version = lone.offer().version();
+    if (lone.isPaired()) {
+      return;
+    }
+    (lone.first() ? before : after).add(version);
+    if (lone.first() && lone.wouldDelete()) {
+      endingRecords.add(version);
+    } else if (!lone.first() && !lone.keptItsId()) {
+      afterWithNewId.add(version);
     }
   }
 }

@@ -46,7 +46,7 @@ public final class Offer implements Comparable<Offer> {
       block.get(text);
     }
     operation = OPERATIONS[block.get()];
-    if (operation == Operation.CLEAR) {
+    if (operation == Operation.CLEAR || operation == Operation.FIRST_HALF) {
       content = Stamp.BEFORE;
     }
     valueBytes = block.get();

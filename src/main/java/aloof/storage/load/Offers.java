@@ -48,6 +48,7 @@ final class Offers implements AutoCloseable {
   private long count;
   private boolean timeVersions;
   private boolean anyUnreadable;
+  private boolean anyHalves;
 
   Offers(Schema schema, boolean keepValues, int partitions, IdDigest.Maker digests, Path folder) {
     this.digests = digests;
@@ -78,6 +79,7 @@ final class Offers implements AutoCloseable {
         }
         timeVersions = versions[row].isTime();
       }
+      anyHalves |= operation != operation.inWholeSource();
       add(batch, row, versions[row]);
     }
   }
@@ -90,11 +92,11 @@ final class Offers implements AutoCloseable {
     boolean read = operation.stores() && readValues(batch, row);
     long content =
         switch (operation) {
-          case STORE, AFTER ->
+          case STORE, AFTER, SECOND_HALF ->
               read
                   ? Stamp.content(columns, values, time, schema.attributes(), batch.attributes(row))
                   : Stamp.UNREAD;
-          case DELETE, CLEAR -> Stamp.DELETED;
+          case DELETE, CLEAR, FIRST_HALF -> Stamp.DELETED;
           case BEFORE -> Stamp.BEFORE;
           case REJECTED, UNVERSIONED, UNREADABLE -> Offer.REJECTED;
         };
@@ -136,6 +138,11 @@ final class Offers implements AutoCloseable {
     return anyUnreadable;
   }
 
+  /** Whether any row is marked as half of an update. */
+  boolean anyHalves() {
+    return anyHalves;
+  }
+
   /** Of all that was added, whatever the bank takes of it. */
   String digest() {
     return digest.get();
@@ -161,13 +168,14 @@ final class Offers implements AutoCloseable {
   /**
    * For each id, the one with the highest version. Safe for many threads.
    *
+   * @param sorted from {@link #all}
    * @param countDeletions whether a deletion that is named twice differs from one that is named
    *     once
    */
-  List<Offer> newest(Share share, boolean countDeletions) {
+  List<Offer> newest(List<Offer> sorted, boolean countDeletions) {
     List<Offer> newest = new ArrayList<>();
     Offer first = null;
-    for (Offer offer : effective(all(share))) {
+    for (Offer offer : effective(sorted)) {
       if (first == null || !offer.sameId(first)) {
         newest.add(offer);
         first = offer;

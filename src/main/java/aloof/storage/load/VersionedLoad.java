@@ -1,5 +1,6 @@
 package aloof.storage.load;
 
+import com.google.common.hash.Hashing;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionedLoad implements AutoCloseable {
   private static final int ATTEMPTS = 20;
-  private static final int REQUEST_ROWS = 1 << 17;
+  static final int REQUEST_ROWS = 1 << 17;
   private static final int MOST_ASKING = 8;
   private static final long MOST_ASKING_BYTES = 16 << 20;
 
@@ -111,6 +112,7 @@ public final class VersionedLoad implements AutoCloseable {
   private final Offers offers;
   private final Set<Integer> restamped = new TreeSet<>();
   private @Nullable LoadGrounds grounds;
+  private @Nullable SplitUpdates split;
 
   /**
    * The bank's, or the one to propose. If another wins, only the order of the rows is less handy.
@@ -143,8 +145,40 @@ public final class VersionedLoad implements AutoCloseable {
 
   /** Has the bank rule on them as it is now, and changes nothing. */
   public void judge(Hearer hearer) {
-    judge(state(), false, hearer);
+    CatalogUpdate state = state();
+    var _ = findSplitUpdates(state);
+    judge(state, false, hearer);
     hearer.end();
+  }
+
+  /** After a ruling, the records that stay until another load has the rest of their updates. */
+  public long waitingHalves() {
+    return split == null ? 0 : split.waiting();
+  }
+
+  /** Returns the note that it has gone by, if any row is half of an update. */
+  private Optional<Load.Premise> findSplitUpdates(CatalogUpdate state) {
+    if (!offers.anyHalves()) {
+      return Optional.empty();
+    }
+    requireSamePartitions(state);
+    var note = BankClient.readNote(SplitUpdates.noteName(rules.getScope()), peers);
+    var digests = new IdDigest.Maker(state.getHead().getIdSalt(), rules.getScope());
+    split = new SplitUpdates(offers, schema, digests, note, lookup(state));
+    return Optional.of(new Load.Premise(note, split.note()));
+  }
+
+  private IdLookup lookup(CatalogUpdate state) {
+    return new IdLookup(rules, List.of(), state, peers, scheduler);
+  }
+
+  /** The same rows in another scope are other rows, which earlier releases overlooked. */
+  private String digest(Load load) {
+    boolean unscoped =
+        rules.getScope().isEmpty() || load.committed().filter(Grounds::isBeforeSixth).isPresent();
+    return unscoped
+        ? offers.digest()
+        : Hashing.sha256().hashUnencodedChars(offers.digest() + rules.getScope()).toString();
   }
 
   /**
@@ -154,7 +188,7 @@ public final class VersionedLoad implements AutoCloseable {
    * @param passedOver rows that the caller has passed over itself, for the receipt
    */
   public LoadReceipt commit(Load load, long passedOver, Hearer hearer) {
-    load.describe(LoadReceipt.newBuilder().setDigest(offers.digest()).build());
+    load.describe(LoadReceipt.newBuilder().setDigest(digest(load)).build());
     if (load.committed().isPresent()) {
       return load.commit();
     }
@@ -163,6 +197,7 @@ public final class VersionedLoad implements AutoCloseable {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = saltedState();
       var winners = new Winners(load, rules, state.getHead());
+      findSplitUpdates(state).ifPresent(load::restOnNote);
       hearer.begin();
       judge(state, once, hearer.andThen(winners));
       hearer.end();
@@ -195,12 +230,16 @@ public final class VersionedLoad implements AutoCloseable {
     return state;
   }
 
-  private void judge(CatalogUpdate state, boolean wantsGrounds, Hearer given) {
+  private void requireSamePartitions(CatalogUpdate state) {
     if (state.getHead().getLayout().getPartitions() != partitions) {
       throw restoredMeanwhile();
     }
+  }
+
+  private void judge(CatalogUpdate state, boolean wantsGrounds, Hearer given) {
+    requireSamePartitions(state);
     grounds = null;
-    var images = new LoneImages(offers, schema);
+    var images = new LoneImages(offers, schema, lookup(state));
     Hearer hearer = given.followsSurvey() ? given : given.andThen(images);
     var fanout = new Fanout(Target.following(state, peers, scheduler), peers, scheduler);
     JudgeRequest question =
@@ -225,7 +264,9 @@ public final class VersionedLoad implements AutoCloseable {
   }
 
   private Ruled ask(Offers.Share share, JudgeRequest question, Fanout fanout) {
-    List<Offer> newest = offers.newest(share, rules.getFeed() != 0);
+    List<Offer> all = offers.all(share);
+    List<Offer> newest =
+        offers.newest(split == null ? all : split.rest(share, all), rules.getFeed() != 0);
     ByteString rulings = ByteString.EMPTY;
     List<JudgeReply> replies = new ArrayList<>();
     for (List<Offer> part : Lists.partition(newest, REQUEST_ROWS)) {

@@ -16,6 +16,13 @@ public enum Operation {
    * has changed the id, which an {@link #AFTER} must show.
    */
   BEFORE,
+  /**
+   * A deletion that its source marks as half of an update. It deletes only if the update has
+   * changed the id, and its {@link #SECOND_HALF} may be in another load.
+   */
+  FIRST_HALF,
+  /** Stores the row as such an update has left it. */
+  SECOND_HALF,
   /** A bad row. It only shows that its id has a row of its version. */
   REJECTED,
   /** A bad row of which only the id is known. */
@@ -25,7 +32,12 @@ public enum Operation {
 
   /** Only such a row has values. */
   public boolean stores() {
-    return this == STORE || this == AFTER;
+    return this == STORE || this == AFTER || this == SECOND_HALF;
+  }
+
+  /** What it does if the load has all that its source knows of its version. */
+  public Operation inWholeSource() {
+    return this == FIRST_HALF ? CLEAR : this == SECOND_HALF ? STORE : this;
   }
 
   public boolean isGood() {

@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import com.google.common.collect.Sets;
+import java.util.concurrent.atomic.AtomicBoolean;
 import aloof.model.Attributes;
 import aloof.model.Rows;
 import aloof.proto.RivalQuery;
@@ -39,29 +41,39 @@ record Rivals(CatalogView view, RivalQuery query) {
   }
 
   private boolean strips(List<Piece> fresh, List<ListedPiece> stored) {
+    List<Piece> all = new ArrayList<>(fresh);
+    all.removeIf(each -> each.tombstones() || each.stamps());
+    int own = all.size();
     List<ListedPiece> records = stored.stream().filter(each -> !each.piece().stamps()).toList();
-    List<BitSet> replaced =
-        shared(
-            fresh.stream().filter(each -> !each.tombstones() && !each.stamps()).toList(), records);
-    return IntStream.range(0, records.size())
-        .anyMatch(i -> !replaced.get(i).isEmpty() && hasMore(records.get(i), replaced.get(i)));
+    all.addAll(ListedPiece.pieces(records));
+    long[] expired = records.stream().mapToLong(each -> expiredBefore(each, Set.of())).toArray();
+    var found = new AtomicBoolean();
+    IdJoin.run(
+        all,
+        own,
+        (newer, newRow, older, row) -> {
+          Piece old = all.get(older);
+          if (!found.get()
+              && newer < own
+              && older >= own
+              && !old.tombstones()
+              && old.time(row) >= expired[older - own]) {
+            found.set(hasMore(records.get(older - own), row, all.get(newer).attributes(newRow)));
+          }
+        });
+    return found.get();
   }
 
-  private boolean hasMore(ListedPiece listed, BitSet rows) {
+  private boolean hasMore(ListedPiece listed, int row, byte[] newAttributes) {
     Piece piece = listed.piece();
-    if (piece.tombstones()) {
-      return false;
-    }
     List<String> names =
         BankSchemas.stored(view.head(), listed.ref().getColumns()).getAttributesList();
-    rows.andNot(piece.olderThan(expiredBefore(listed, Set.of())));
-    return rows.stream()
-        .anyMatch(
-            row ->
-                (query.getWithTime() && piece.time(row) != Rows.NO_TIME)
-                    || !Collections.disjoint(
-                        Attributes.decode(names, piece.attributes(row)).keySet(),
-                        query.getWithAttributesList()));
+    Set<String> lost =
+        Sets.difference(
+            Attributes.decode(names, piece.attributes(row)).keySet(),
+            Attributes.decode(query.getNewAttributesList(), newAttributes).keySet());
+    return (query.getWithTime() && piece.time(row) != Rows.NO_TIME)
+        || !Collections.disjoint(lost, query.getWithAttributesList());
   }
 
   /** Also true if the changes' undo has ended, since their traces may be gone. */

@@ -1,5 +1,14 @@
 package aloof.storage.replica;
 
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import com.google.common.collect.Lists;
+import aloof.storage.piece.KeySearch;
+import aloof.storage.catalog.BankSchemas;
+import aloof.model.Rows;
+import aloof.model.Attributes;
+import aloof.proto.StoredId;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
 import aloof.proto.LoadGrounds;
@@ -37,12 +46,12 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
                 request.getHistory(),
                 request.getMinPosition(),
                 List.of(request.getPartition()),
-                view -> judge(view, request)));
+                view -> request.hasLookup() ? lookUp(view, request) : judge(view, request)));
   }
 
   private JudgeReply judge(CatalogView view, JudgeRequest request) {
     var hearing = new Hearing(request);
-    findStamps(view, request, hearing);
+    findStamps(view, request, hearing::hear);
     int[] undecided = hearing.undecided.keySet().stream().mapToInt(row -> row).toArray();
     Map<Integer, Set<Long>> records = records(view, request, undecided);
     hearing.undecided.forEach(
@@ -52,6 +61,42 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       reply.setGrounds(grounds(view, request, hearing));
     }
     return reply.build();
+  }
+
+  private JudgeReply lookUp(CatalogView view, JudgeRequest request) {
+    List<StoredId.Builder> stored =
+        Stream.generate(StoredId::newBuilder).limit(request.getKeysCount()).toList();
+    findStamps(
+        view,
+        request,
+        (row, stamp) -> {
+          if (stamp != null) {
+            stored
+                .get(row)
+                .setVersion(stamp.against(version(request, row)).version().toMessage())
+                .setContent(stamp.content());
+          }
+        });
+    List<String> asked = request.getLookup().getAttributesList();
+    findRecords(
+        view,
+        request,
+        IntStream.range(0, stored.size()).toArray(),
+        listed -> {
+          List<String> names =
+              BankSchemas.stored(view.head(), listed.ref().getColumns()).getAttributesList();
+          return (i, row) -> {
+            stored.get(i).setRecord(true).setTimed(listed.piece().time(row) != Rows.NO_TIME);
+            Attributes.decode(names, listed.piece().attributes(row)).keySet().stream()
+                .filter(asked::contains)
+                .forEach(name -> stored.get(i).addAttributes(asked.indexOf(name)));
+          };
+        });
+    return JudgeReply.newBuilder().addAllStored(Lists.transform(stored, StoredId.Builder::build)).build();
+  }
+
+  private static Version version(JudgeRequest request, int row) {
+    return new Version(request.getVersions(2 * row), request.getVersions(2 * row + 1));
   }
 
   /** Most rows are decided as their stamps are found, and leave the collector nothing to copy. */
@@ -73,7 +118,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     }
 
     void hear(int row, @Nullable Stamp stored) {
-      var version = new Version(request.getVersions(2 * row), request.getVersions(2 * row + 1));
+      Version version = version(request, row);
       Stamp stamp = stored == null ? null : stored.against(version);
       if (stamp != null) {
         met.add(stamp.feed());
@@ -112,7 +157,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
   }
 
   /** Has each row heard once, with its id's stamp. */
-  private void findStamps(CatalogView view, JudgeRequest request, Hearing hearing) {
+  private void findStamps(CatalogView view, JudgeRequest request, BiConsumer<Integer, @Nullable Stamp> hearing) {
     OfferedIds ids = ids(view, request, IntStream.range(0, request.getKeysCount()));
     BitSet found = new BitSet();
     for (Piece piece : ListedPiece.pieces(fetcher.stamps(view, request.getPartition()))) {
@@ -121,12 +166,12 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
           (i, row) -> {
             if (!found.get(i)) {
               found.set(i);
-              hearing.hear(i, piece.tombstones() ? null : piece.stamp(row));
+              hearing.accept(i, piece.tombstones() ? null : piece.stamp(row));
             }
           });
     }
     found.flip(0, request.getKeysCount());
-    found.stream().forEach(row -> hearing.hear(row, null));
+    found.stream().forEach(row -> hearing.accept(row, null));
   }
 
   private static OfferedIds ids(CatalogView view, JudgeRequest request, IntStream rows) {
@@ -152,8 +197,24 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
   /** For those of the asked rows whose ids have a record, its {@link RecordContents}. */
   private Map<Integer, Set<Long>> records(CatalogView view, JudgeRequest request, int[] asked) {
     Map<Integer, Set<Long>> records = new HashMap<>();
+    findRecords(
+        view,
+        request,
+        asked,
+        listed -> {
+          Supplier<RecordContents> contents =
+              Suppliers.memoize(
+                  () -> new RecordContents(listed, view.head(), request.getFeaturesList()));
+          return (i, row) -> records.put(i, contents.get().of(row));
+        });
+    return records;
+  }
+
+  /** Tells each piece's reader of the live records in it that the asked rows' ids have. */
+  private void findRecords(
+      CatalogView view, JudgeRequest request, int[] asked, Function<ListedPiece, KeySearch.Hits> readers) {
     if (asked.length == 0) {
-      return records;
+      return;
     }
     long position = view.head().getPosition();
     OfferedIds ids = ids(view, request, Arrays.stream(asked));
@@ -162,18 +223,15 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
         fetcher.visible(view, List.of(request.getPartition()), position).getFirst()) {
       Piece piece = listed.piece();
       long expiredBefore = view.expiredBefore(listed.ref(), position);
-      Supplier<RecordContents> contents =
-          Suppliers.memoize(
-              () -> new RecordContents(listed, view.head(), request.getFeaturesList()));
+      KeySearch.Hits reader = readers.apply(listed);
       ids.in(
           piece,
           (i, row) -> {
             if (!found.get(i) && !piece.tombstones() && piece.time(row) >= expiredBefore) {
-              records.put(i, contents.get().of(row));
+              reader.found(i, row);
             }
             found.set(i);
           });
     }
-    return records;
   }
 }
