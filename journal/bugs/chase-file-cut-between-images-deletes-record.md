@@ -13,4 +13,4 @@ The file loads together with the next, or after it if the id was kept.
 
 **Tests:** `ChangeFileTest.anImageFromBeforeDeletesNothingWithoutOneFromAfter`, which failed before the fix.
 
-**Cost.** Such a file is refused. A load that changes ids reads its spool once more. A file that is cut at both ends within one version still looks like a change of id, and lacks that record until the next file.
+**Cost.** Such a file is refused. A load that changes ids reads its spool once more. A file that is cut at both ends was [fixed later](loads-record-is-gone-between-an-updates-halves.md).

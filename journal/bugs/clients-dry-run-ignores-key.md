@@ -1,15 +1,13 @@
-# A dry run ignores its key
-
-Open.
+# A dry run passed what the load refuses
 
 **Found by** the tester of clients, a model.
 
-**Showed as** Other rows under a used `--key` pass `--dry-run`, and the load then refuses them. Nothing is lost.
+**Showed as** Other rows under a used `--key` passed `--dry-run`. A load that would strip records drew only a warning there.
 
-**Cause** `Loader` does not look the key up in a dry run.
+**Cause** The rows are compared inside a `Load`, and beginning one tells the catalog of a repeat, to which a pending undo gives way. The nodes checked stripping on the load's pieces, and a dry run writes none.
 
-**Fix** None yet. The rows are compared inside a `Load`, and beginning one tells the catalog of a repeat, to which a pending undo gives way. A dry run must not do that.
+**Fix** `BankClient.recall` makes that `Load` from the stored receipt, without a command. `StripCheck` looks the rows' ids up.
 
-**Test** `DryRunTest`, which is expected to fail.
+**Tests** `DryRunTest` and `StrippingTest.aDryRunRefusesTheSame`, which failed before the fix.
 
-**Cost** None.
+**Cost** A dry run whose rows lack a time or an attribute sends their ids to the nodes.

@@ -6,8 +6,8 @@
 
 **Cause** Nothing removed it, and the folder's rules did not know it.
 
-**Fix** The JVM removes it as it exits, and a folder's load passes over one that a harder end has left.
+**Fix** The draft has no name while it is written, and is copied to one at the end. A folder's load passes over one that is left.
 
-**Test** `FoldersTest.aKilledLoadsDraftOfRejectsIsNoData`, which failed before the fix.
+**Test** `FoldersTest.aKilledLoadsDraftOfRejectsIsNoData` and `RejectsFileTest.aLoaderThatIsKilledHasNoFileToLeave`, which failed before the fix.
 
-**Cost** After SIGKILL or a power cut the draft, with its rejected rows, stays until somebody deletes it.
+**Cost** The rejects are written twice. A SIGKILL during that copy still leaves the draft.

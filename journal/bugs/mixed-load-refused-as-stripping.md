@@ -1,15 +1,13 @@
-# A mixed load is refused as stripping
+# A mixed load was refused as stripping
 
-Open, and without a test. The tester of the fixes to loads, a model, showed it at b4b4ecfe.
+**Found by** the tester of the fixes to loads, a model.
 
-Kind: a load is wrongly refused; minor, and new since 0.5.0.
+**Showed as** exit 2 for two files that load one by one. One replaced records and had their attribute. The other had only new ids and lacked the column.
 
-Steps: load two files at once. One replaces records and has their attribute. The other has only new ids and lacks the column.
+**Cause** The nodes looked only at the replaced record, for whatever any file lacked.
 
-Expected: it loads with a warning, as the files do one by one (the control).
+**Fix** `Rivals` counts an attribute as lost only if the new row lacks it.
 
-Got: exit 2, "The load has no column 'card', and would replace records that have such an attribute".
+**Test** `StrippingTest.aFileOfNewIdsMayLackWhatAnotherReplacesWith`, which failed before the fix.
 
-Cause: ingest/Loader.java, check(), makes one Lacks of what any table lacks, and storage/replica/Rivals.java, hasMore(), never looks at the new row.
-
-Showed in 2 of 2 tries. The control passed.
+**Cost** None. A piece doesn't show why a row has no attribute, so an empty cell in one file still refuses the load if another file lacks that column.

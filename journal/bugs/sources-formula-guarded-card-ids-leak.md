@@ -10,4 +10,4 @@
 
 **Test** `CardNumbersTest.whatAnExportPutsAroundThemHidesNone` and `norDoesAnExponentOrAZeroedCheckDigit`, and `IdsTest.oneIdThatIsAFormulaIsRefusedUnlessVerbatim`. All failed before the fix.
 
-**Cost** Ids of 16 digits that begin like a card and mostly end in 0 need `--accept-card-ids`. A card number beside letters or other digits, such as `PAN-4111…`, is still not seen.
+**Cost** Ids of 16 digits that begin like a card and mostly end in 0 need `--accept-card-ids`. Those beside letters were [fixed later](loads-card-numbers-beside-letters.md).

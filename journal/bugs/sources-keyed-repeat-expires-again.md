@@ -6,7 +6,7 @@
 
 **Cause** The expiry took a random key, and was known as a repeat only if it was the bank's very last change.
 
-**Fix** Its key comes from the load's key and position. A repeat finds that receipt, has it confirmed, and says if it is undone. The time is no part of the key, since a job may take it from the day on which it runs. A like expiry since the load counts too, among the last 1,000 changes: a failed job advises `aloof expire`, and 0.5.0 used random keys.
+**Fix** Its key comes from the load's key and position. A repeat finds that receipt, has it confirmed, and says if it is undone. The time is no part of the key, since a job may take it from the day on which it runs. A like expiry since the load counts too: a failed job advises `aloof expire`, and 0.5.0 used random keys.
 
 **Test** `ExpireBeforeTest`, of which two cases failed before the fix.
 

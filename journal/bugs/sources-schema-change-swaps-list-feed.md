@@ -12,4 +12,4 @@
 
 **Other ways** The review proposed a note for each feed, which would miss files and edited queries. Keeping only the last order would miss `x, y` becoming `x, z` by way of `x, y, z`.
 
-**Cost** After such a change every list load at that bank needs the option, for good, since any other source may still be outdated. Lists that only 0.5.0 loaded have left no note. Over HTTP the names must fit the request line of 4 KiB.
+**Cost** After such a change every list load at that bank needs the option, for good, since any other source may still be outdated. Earlier releases left no note, so at a bank's first list any load of theirs counts as one (`anyLoadOfAnEarlierReleaseMayHaveBeenAList`, which failed before that was added). Over HTTP the names must fit the request line of 4 KiB.

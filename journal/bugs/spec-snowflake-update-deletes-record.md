@@ -12,4 +12,4 @@
 
 **Tests:** `ChangeFileTest.aDeletionAndAnInsertAreAnUpdateOfSnowflakeOrDelta`, which failed before the fix, and `theirDeletionsMayStillRepeatARowsOwnVersion`.
 
-**Cost.** If the deletion is loaded first and alone, the record is gone until the insert comes. Delta's row can't be told from a true deletion.
+**Cost.** If Delta's deletion is loaded first and alone, the record is gone until the insert comes, since it can't be told from a true one. Snowflake's was [fixed later](loads-record-is-gone-between-an-updates-halves.md).

@@ -1,5 +1,7 @@
 package aloof.ingest;
 
+import aloof.model.Refusal;
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ingest.sql.Database;
@@ -78,5 +80,23 @@ class OtherDatabaseTest extends WatermarkCases {
   void aTypeThatIsNotKnownIsRefused(String value) {
     query = "SELECT 3 AS id, 5 AS mark, " + value + " AS a, 2 AS b";
     Scanned.assertRefused("select numbers", this::night);
+  }
+
+  @Test
+  @KnownBug("loads-undo-does-not-wait-for-a-feed")
+  void anUndoLosesNoRowThatAFeedHasPassedOverForIt() throws SQLException {
+    table("int");
+    insert("(1, 5)");
+    night();
+    bank.delete(1);
+    String deletion = bank.client().loads(1).getFirst().getKey();
+    database.execute("UPDATE t SET a = 7");
+    night();
+    try {
+      bank.client().undo(deletion);
+    } catch (Refusal _) {
+      return;
+    }
+    assertEquals(7.0, bank.records().get(1).getFirst());
   }
 }

@@ -55,4 +55,12 @@ class RareSpellingsTest {
     Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b\n--,-,-\n1,2,3\n");
     assertEquals(List.of("1:[2.0, 3.0]"), Scanned.of(Scanned.AB, file).rows);
   }
+
+  @Test
+  void rQuotesItsRowNamesAndNoNumber(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a.csv"), "\"id\",\"a\",\"b\"\n\"1\",1001,1.5,\n\"2\",1002,3,\n");
+    Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));
+    Files.writeString(file, "id,a,b\n\"1\",\"2\",\"3\",\n");
+    assertEquals(List.of("1:[2.0, 3.0]"), Scanned.of(Scanned.AB, file).rows);
+  }
 }

@@ -69,4 +69,14 @@ class ExpireBeforeTest {
     EXPIRY.after(night, client, confirmed::add);
     assertEquals(Set.of(2, 3), bank.records().keySet());
   }
+
+  /** Its key was random, and a date began in UTC. */
+  @Test
+  void soDoesAnyThatFollowedTheLoadOfAnEarlierRelease() {
+    LoadReceipt night = load(2, 200).toBuilder().setPieceFormat(2).build();
+    client.expire(Instant.ofEpochMilli(101));
+    load(3, 60);
+    EXPIRY.after(night, client, confirmed::add);
+    assertEquals(Set.of(2, 3), bank.records().keySet());
+  }
 }

@@ -374,6 +374,17 @@ class VersionedLoadTest {
   }
 
   @Test
+  void butNoneThatItDidNotLoseTo() {
+    LoadReceipt oldest = correct(100, 0);
+    List<Change> changes = IntStream.range(0, 40).mapToObj(id -> put(id, 5, 0)).toList();
+    changes.subList(0, 5).forEach(this::feed);
+    LoadReceipt between = correct(101, 0);
+    changes.subList(5, 40).forEach(this::feed);
+    feed("replay", changes);
+    List.of(oldest, between).forEach(this::undo);
+  }
+
+  @Test
   void soDoesOneOfAnEarlierReleaseThatPassedOverAnyRow() {
     LoadReceipt first = feed(put(1, 9, 0));
     bank.steps.withhold = CatalogCommand::hasCommit;

@@ -1,0 +1,12 @@
+# Tests of loads that 0.6.0 changed
+
+The fixer, a model, lists them here. No second model has ruled on them yet.
+
+| Test | Change |
+|---|---|
+| `ChangeFileTest.anUpdatesImagesMayComeInTwoFilesInEitherOrder` | Renamed. Its first file deleted a record, which was [the bug](../bugs/loads-record-is-gone-between-an-updates-halves.md). It now expects that file's refusal, checks the records in between, and ends with the same ones |
+| `ChangeFileTest.changesAreUploaded` | Sends no etag again, as in 0.5.0. It runs first, before another test erases early |
+| `WatermarkCases.soIsOneFromALogThatCountsAnewOnceTheUserSaysSo` | Also checks the records after a refusal and each choice, and that the log then goes on unasked |
+| `FoldersTest`, two cases | Their parts of no bytes have Hadoop's checksums now, since [others are refused](../bugs/loads-plain-part-cut-to-nothing.md). The assertions are the same |
+| `DryRunTest` | No longer expected to fail. It has the same case, and more |
+| `StrippingTest`, `TimesAsVersionsTest` | A helper takes more arguments |
