@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -112,6 +113,15 @@ class SplitUpdatesTest {
     bank.store(11, 2, 2);
     load(row(1, 2, "-U", ""), row(11, 2, "+U", ""));
     assertEquals(Map.of(11, 2), held());
+  }
+
+  /** Delta Lake marks none, and so this row is also how it spells a true deletion. */
+  @Test
+  @KnownBug("loads-record-is-gone-between-an-updates-halves")
+  void aRecordStaysAfterAnUnmarkedFirstHalfToo() throws IOException {
+    load(insert(1));
+    load(row(1, 2, "DELETE", ""));
+    assertEquals(Map.of(1, 1), held());
   }
 
   /** Each batch's files come in any order. After a refusal they are loaded together. */
