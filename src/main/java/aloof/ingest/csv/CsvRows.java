@@ -35,6 +35,10 @@ final class CsvRows {
   private int[] fieldStarts;
   private int[] rowStarts = new int[1024];
   private int[] lines = new int[1024];
+
+  /** Whether each row so far begins with a quoted field, and has a bare one after it. */
+  private boolean quotesOnlyFirst = true;
+
   private int fields;
   private int rows;
   private final long lineCount;
@@ -83,6 +87,7 @@ final class CsvRows {
     private final @Nullable SecondHeaders headers;
     private final int idColumn;
     private boolean hasLineBreak;
+    private boolean quotesFirst;
 
     Handler(CsvDialect dialect, @Nullable SecondHeaders headers) {
       this.dialect = dialect;
@@ -95,6 +100,9 @@ final class CsvRows {
       if (index >= MAX_FIELDS) {
         giveUp(line(), "the row has more than 100,000 fields");
         return;
+      }
+      if (index < 2) {
+        quotesFirst = index == 0 ? quoted : quotesFirst && !quoted;
       }
       int from = offset;
       int to = offset + length;
@@ -134,6 +142,7 @@ final class CsvRows {
       if (emptyFrom(rows, 0) || (headers != null && isNoRow(headers))) {
         fields = rowStarts[rows];
       } else {
+        quotesOnlyFirst &= quotesFirst;
         rows++;
       }
       return true;
@@ -205,6 +214,10 @@ final class CsvRows {
     long line() {
       return getStartingLineNumber();
     }
+  }
+
+  boolean quotesOnlyFirst() {
+    return quotesOnlyFirst;
   }
 
   long lineCount() {

@@ -109,7 +109,9 @@ record CsvShape(
             && columns.ofFeatures().mapToObj(shifted).allMatch(CsvShape::couldBeFeature);
     // Without features, any word could be one, so the first field must be a row's number.
     boolean numbered = IntStream.of(held).allMatch(row -> rows.text(row, 0).matches("[1-9]\\d*"));
-    return records && (columns.ofFeatures().findAny().isPresent() || numbered)
+    // No other tool quotes one integer and not the next. The empty column may then be a feature.
+    boolean asR = numbered && !columns.textIds() && columns.id == 0 && rows.quotesOnlyFirst();
+    return asR || (records && (columns.ofFeatures().findAny().isPresent() || numbered))
         ? new CsvRows.Break(
             rows.line(held[0]),
             "the rows have one field more than the header, which may be the first or the last; export them without row names or trailing separators")

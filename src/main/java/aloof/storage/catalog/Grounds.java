@@ -1,9 +1,12 @@
 package aloof.storage.catalog;
 
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.Lists;
+import java.util.Comparator;
 import aloof.proto.LoadGrounds;
 import aloof.proto.LoadReceipt;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 
@@ -13,29 +16,45 @@ import java.util.List;
  */
 public final class Grounds {
   /** The catalog keeps tens of thousands of receipts in memory. */
-  private static final int MOST_LISTED = 32;
+  private static final int MOST_RANGES = 32;
 
   /** That of release 0.6.0, the first whose receipts have grounds. */
   private static final int FIRST_PIECE_FORMAT = 3;
 
   private Grounds() {}
 
-  public static LoadGrounds of(Iterable<Long> positions) {
-    return bounded(positions, 0);
+  public static LoadGrounds of(Collection<Long> positions) {
+    RangeSet<Long> all = TreeRangeSet.create();
+    positions.forEach(at -> all.add(Range.closedOpen(at, at + 1)));
+    return bounded(all);
   }
 
   public static LoadGrounds union(LoadGrounds a, LoadGrounds b) {
-    return bounded(
-        Iterables.concat(a.getPositionsList(), b.getPositionsList()),
-        Math.max(a.getAllUpTo(), b.getAllUpTo()));
+    RangeSet<Long> all = ranges(a);
+    all.addAll(ranges(b));
+    return bounded(all);
   }
 
-  private static LoadGrounds bounded(Iterable<Long> positions, long allUpTo) {
-    List<Long> falling = List.copyOf(Sets.newTreeSet(positions).tailSet(allUpTo, false).reversed());
-    return LoadGrounds.newBuilder()
-        .addAllPositions(Iterables.limit(falling, MOST_LISTED))
-        .setAllUpTo(falling.size() > MOST_LISTED ? falling.get(MOST_LISTED) : allUpTo)
-        .build();
+  private static RangeSet<Long> ranges(LoadGrounds grounds) {
+    RangeSet<Long> all = TreeRangeSet.create();
+    for (List<Long> ends : Lists.partition(grounds.getEndsList(), 2)) {
+      all.add(Range.closedOpen(ends.getFirst(), ends.getLast() + 1));
+    }
+    return all;
+  }
+
+  /** Closing the narrowest gaps hinders the fewest other undos. */
+  private static LoadGrounds bounded(RangeSet<Long> all) {
+    if (all.asRanges().size() > MOST_RANGES) {
+      all.addAll(
+          all.complement().subRangeSet(all.span()).asRanges().stream()
+              .sorted(Comparator.comparingLong(gap -> gap.upperEndpoint() - gap.lowerEndpoint()))
+              .limit(all.asRanges().size() - MOST_RANGES)
+              .toList());
+    }
+    var grounds = LoadGrounds.newBuilder();
+    all.asRanges().forEach(each -> grounds.addEnds(each.lowerEndpoint()).addEnds(each.upperEndpoint() - 1));
+    return grounds.build();
   }
 
   /** Whether a release before 0.6.0 has made this load. */
@@ -51,7 +70,6 @@ public final class Grounds {
   }
 
   public static boolean includeAny(LoadGrounds grounds, Collection<Long> positions) {
-    return positions.stream()
-        .anyMatch(at -> at <= grounds.getAllUpTo() || grounds.getPositionsList().contains(at));
+    return grounds.getEndsCount() > 0 && positions.stream().anyMatch(ranges(grounds)::contains);
   }
 }

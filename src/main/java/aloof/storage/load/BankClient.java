@@ -382,15 +382,15 @@ public final class BankClient {
     return Expiry.run(Expiry.keyAfter(load), before, precondition, peers, scheduler);
   }
 
-  /** That step's receipt, or that of a like expiry by which somebody has made up for it. */
+  /** That step's receipt, or that of a like expiry by which somebody has made up for it. An earlier release's has a random key, and may have read the time otherwise, so any expiry after its load counts. */
   public Optional<LoadReceipt> expiryAfter(LoadReceipt load, Instant before) {
-    int since = Math.clamp(state().getHead().getPosition() - load.getPosition(), 1, 1000);
+    int since = Math.clamp(state().getHead().getPosition() - load.getPosition(), 1, Integer.MAX_VALUE);
     return receipt(Expiry.keyAfter(load))
         .or(
             () ->
                 loads(since).reversed().stream()
                     .filter(change -> change.getPosition() > load.getPosition())
-                    .filter(change -> Expiry.isReceiptOf(before, change))
+                    .filter(change -> Grounds.isBeforeSixth(load) ? change.getExpiry() : Expiry.isReceiptOf(before, change))
                     .findFirst());
   }
 

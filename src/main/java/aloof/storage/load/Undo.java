@@ -170,7 +170,7 @@ final class Undo {
     for (LoadReceipt later : peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList()) {
       if (!cancelled.contains(later.getPosition())) {
         throw new Refusal(
-            "'%s' can't be undone while '%s' stands, which has passed over rows with some of its ids. Undo that first, and then load it again under a new key."
+            "'%s' can't be undone while '%s' stands, which may have passed over rows for it. Undo that first, and then load it again under a new key."
                 .formatted(load.getKey(), later.getKey()));
       }
     }
