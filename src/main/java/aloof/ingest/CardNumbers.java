@@ -1,11 +1,11 @@
 package aloof.ingest;
 
-import com.google.common.hash.Hashing;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import aloof.model.CardNumber;
 import aloof.model.Refusal;
+import com.google.common.hash.Hashing;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Counts the ids that could be card numbers. One number in ten passes their check digit by chance,
@@ -69,7 +69,8 @@ final class CardNumbers {
   void refuseIfMany(String table) {
     if (areMany(cards, ids)
         || areMany(cutCards, ids)
-        || (areMany(cardsInside, ids) && areMany(Collections.frequency(inside.values(), true), inside.size()))) {
+        || (areMany(cardsInside, ids)
+            && areMany(Collections.frequency(inside.values(), true), inside.size()))) {
       throw new Refusal(
           table
               + ": the ids look like card numbers, and a listed id stays at every site for good. Load other ids, or run aloof pseudonyms --on before the bank's first load. Give --accept-card-ids if other banks may see these.");

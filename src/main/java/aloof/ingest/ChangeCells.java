@@ -1,19 +1,19 @@
 package aloof.ingest;
 
-import aloof.ingest.table.Values;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.NumberText;
 import aloof.ingest.table.RowBlock;
+import aloof.ingest.table.Values;
 import aloof.ingest.table.VersionCells;
 import aloof.storage.piece.Operation;
 import aloof.storage.piece.Version;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the versions and operations of one block's good rows. Reading throws {@link BadCell}. */
@@ -77,7 +77,9 @@ final class ChangeCells {
     for (int column : columns.own()) {
       if (column != columns.update()) {
         texts.add(
-            column == columns.version() ? versionText(row) : Objects.toString(opCells.get(row), ""));
+            column == columns.version()
+                ? versionText(row)
+                : Objects.toString(opCells.get(row), ""));
       }
     }
     if (columns.marksUpdates()) {

@@ -1,7 +1,6 @@
 package aloof.ingest;
 
 import aloof.ingest.sql.SqlTable;
-import java.util.function.Predicate;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Operations;
@@ -11,6 +10,7 @@ import aloof.storage.piece.Operation;
 import aloof.storage.piece.Version;
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,16 @@
 package aloof.ingest;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.READ;
-import java.nio.channels.FileChannel;
-import java.nio.channels.Channels;
-import java.io.OutputStream;
 import static com.google.common.io.MoreFiles.getFileExtension;
 import static com.google.common.io.MoreFiles.getNameWithoutExtension;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import aloof.raft.FileSync;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,15 +1,15 @@
 package aloof.ingest;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import aloof.ingest.table.ColumnMap;
 import aloof.model.Refusal;
 import aloof.storage.load.BankClient;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import aloof.storage.load.StripCheck;
 import static java.util.Objects.requireNonNull;
 
 import aloof.ingest.sql.SqlSource;
@@ -19,6 +18,7 @@ import aloof.storage.load.BankClient;
 import aloof.storage.load.BankClient.Columns;
 import aloof.storage.load.Lacks;
 import aloof.storage.load.Load;
+import aloof.storage.load.StripCheck;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.Generator;
@@ -357,7 +357,8 @@ public final class Loader {
       try (var ids = new DuplicateIds()) {
         Consumer<Batch> rows = ids::add;
         Checked checked =
-            check(schema, columns, job, mayStrip ? rows.andThen(stripping::add) : rows, (_, _) -> {});
+            check(
+                schema, columns, job, mayStrip ? rows.andThen(stripping::add) : rows, (_, _) -> {});
         if (!options.delete()) {
           ids.check(schema);
         }

@@ -1,7 +1,5 @@
 package aloof.ingest;
 
-import java.nio.channels.FileChannel;
-import java.nio.channels.Channels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.ingest.csv.CsvTable;
@@ -16,6 +14,8 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package aloof.ingest;
 
-import aloof.ingest.table.Operations;
 import aloof.ingest.sql.SqlTable;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Expected;
 import aloof.ingest.table.IdRule;
 import aloof.ingest.table.Listener;
+import aloof.ingest.table.Operations;
 import aloof.ingest.table.Parallel;
 import aloof.ingest.table.ReadOptions;
 import aloof.ingest.table.Table;
@@ -170,7 +170,13 @@ final class Scan implements AutoCloseable {
   }
 
   void read(InputFiles input, Consumer<Batch> sink) {
-    var expected = new Expected(options, schema.textIds(), features, attributes, features.isEmpty() ? schema.names() : List.of());
+    var expected =
+        new Expected(
+            options,
+            schema.textIds(),
+            features,
+            attributes,
+            features.isEmpty() ? schema.names() : List.of());
     // The count shows whether a file without bytes has lost any rows.
     boolean counted = options.declared().rows() != null && input.files().size() > 1;
     for (Path file : input.files()) {

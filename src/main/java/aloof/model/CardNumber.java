@@ -1,8 +1,8 @@
 package aloof.model;
 
-import java.util.regex.Matcher;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Tells an id that could be a payment card's number, by its shape and its check digit. */
@@ -63,7 +63,9 @@ public final class CardNumber {
 
   /** Leaves only the last four digits of such an id, and any other id as it is. */
   static String mask(String id) {
-    return couldBe(id) || couldBeCut(id) || couldBe(shapeInside(id)) ? id.replaceAll("\\d(?=(?:\\D*\\d){4})", "*") : id;
+    return couldBe(id) || couldBeCut(id) || couldBe(shapeInside(id))
+        ? id.replaceAll("\\d(?=(?:\\D*\\d){4})", "*")
+        : id;
   }
 
   private static boolean passesLuhn(String digits) {

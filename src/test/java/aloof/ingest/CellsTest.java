@@ -104,7 +104,8 @@ class CellsTest {
   @Test
   void inCsv() throws IOException {
     assertFile(
-        Files.writeString(dir.resolve("a.csv"), row(Cell::column, ",") + "\n" + row(Cell::csv, ",")));
+        Files.writeString(
+            dir.resolve("a.csv"), row(Cell::column, ",") + "\n" + row(Cell::csv, ",")));
   }
 
   @Test
@@ -152,7 +153,9 @@ class CellsTest {
       case "amount" -> Double.toString(row.floats() == null ? row.doubles()[0] : row.floats()[0]);
       case "merchant" -> Attributes.decode(SCHEMA.attributes(), row.attributes(0)).get(column);
       case "at" ->
-          row.times()[0] == Batch.NO_TIME ? "none" : Instant.ofEpochMilli(row.times()[0]).toString();
+          row.times()[0] == Batch.NO_TIME
+              ? "none"
+              : Instant.ofEpochMilli(row.times()[0]).toString();
       default -> row.operations()[0].stores() ? "taken" : "gone";
     };
   }

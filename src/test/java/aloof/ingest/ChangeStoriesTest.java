@@ -99,7 +99,8 @@ class ChangeStoriesTest {
         }
       }
       Map<Integer, List<Double>> expected = new TreeMap<>();
-      model.records.forEach((id, row) -> expected.put(id, List.of(1.0 * row.version, -1.0 * row.version)));
+      model.records.forEach(
+          (id, row) -> expected.put(id, List.of(1.0 * row.version, -1.0 * row.version)));
       assertEquals(expected, bank.records(), () -> String.join("\n", told));
     }
 
@@ -134,12 +135,19 @@ class ChangeStoriesTest {
 
     void loadSlice() throws IOException {
       int from = dice.nextInt(log.size());
-      var rows = new ArrayList<>(log.subList(from, Math.min(log.size(), from + dice.nextInt(1, 5))));
+      var rows =
+          new ArrayList<>(log.subList(from, Math.min(log.size(), from + dice.nextInt(1, 5))));
       Collections.shuffle(rows, dice);
-      Change bad = rows.stream().filter(row -> !row.deletes && dice.nextInt(6) == 0).findFirst().orElse(null);
+      Change bad =
+          rows.stream()
+              .filter(row -> !row.deletes && dice.nextInt(6) == 0)
+              .findFirst()
+              .orElse(null);
       loadChanges(
           "file",
-          rows.stream().map(row -> row.csv(row.equals(bad))).collect(joining("", "id,a,b,c,at,v,op\n", "")),
+          rows.stream()
+              .map(row -> row.csv(row.equals(bad)))
+              .collect(joining("", "id,a,b,c,at,v,op\n", "")),
           rows.stream().filter(row -> !row.equals(bad)).toList());
       if (bad != null) {
         String rejects = Files.readString(dir.resolve("bad.csv"));

@@ -1,10 +1,10 @@
 package aloof.ingest;
 
-import aloof.model.Refusal;
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ingest.sql.Database;
+import aloof.model.Refusal;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

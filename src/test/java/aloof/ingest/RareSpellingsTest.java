@@ -46,7 +46,8 @@ class RareSpellingsTest {
     Operations.Reader flags = Operations.reader("deleted", "lsn", TIMES);
     assertEquals(Operation.DELETE, flags.read(1.0, null));
     assertEquals(Operation.STORE, flags.read("0.0", null));
-    assertEquals(Operation.DELETE, Operations.reader("__$operation", "lsn", TIMES).read("1.0", null));
+    assertEquals(
+        Operation.DELETE, Operations.reader("__$operation", "lsn", TIMES).read("1.0", null));
     assertThrows(BadCell.class, () -> flags.read("0.5", null));
   }
 
@@ -58,7 +59,9 @@ class RareSpellingsTest {
 
   @Test
   void rQuotesItsRowNamesAndNoNumber(@TempDir Path dir) throws IOException {
-    Path file = Files.writeString(dir.resolve("a.csv"), "\"id\",\"a\",\"b\"\n\"1\",1001,1.5,\n\"2\",1002,3,\n");
+    Path file =
+        Files.writeString(
+            dir.resolve("a.csv"), "\"id\",\"a\",\"b\"\n\"1\",1001,1.5,\n\"2\",1002,3,\n");
     Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));
     Files.writeString(file, "id,a,b\n\"1\",\"2\",\"3\",\n");
     assertEquals(List.of("1:[2.0, 3.0]"), Scanned.of(Scanned.AB, file).rows);

@@ -21,7 +21,8 @@ class SharedKeyTest {
   void aRefusedLoadLeavesAnotherOfItsKeyAlone(String row, String cause, @TempDir Path dir)
       throws IOException {
     var bank = new TestBank(Scanned.AB);
-    var bad = new InputFiles(List.of(Files.writeString(dir.resolve("a.csv"), "id,a,b\n1,1,1\n" + row)));
+    var bad =
+        new InputFiles(List.of(Files.writeString(dir.resolve("a.csv"), "id,a,b\n1,1,1\n" + row)));
     var loader = new Loader(bank.client(), LoadKeys.given("monday"), Listener.SILENT);
     Scanned.assertRefused(cause, () -> loader.files(bad, LoadOptions.INGEST));
     assertEquals(List.of(), bank.client().openLoads());

@@ -1,13 +1,13 @@
 package aloof.ingest;
 
-import aloof.testing.KnownBug;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static aloof.ingest.Scanned.assertRefused;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.storage.replica.TestBank;
+import aloof.testing.KnownBug;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -104,7 +104,9 @@ class SplitUpdatesTest {
     load(insert(1), insert(2));
     String[] cut = {row(1, 2, "update_postimage", ""), row(2, 2, "update_preimage", "")};
     assertRefused("2 has an image from before", () -> load(cut));
-    load(Stream.concat(Stream.of(cut), Stream.of(row(1, 2, "-U", ""), row(2, 2, "+U", ""))).toArray(String[]::new));
+    load(
+        Stream.concat(Stream.of(cut), Stream.of(row(1, 2, "-U", ""), row(2, 2, "+U", "")))
+            .toArray(String[]::new));
     assertEquals(Map.of(1, 2, 2, 2), held());
   }
 
@@ -139,7 +141,8 @@ class SplitUpdatesTest {
         for (int id : List.copyOf(source.keySet())) {
           int next = dice.nextInt(8) == 0 ? id + 10 : id;
           changesIds |= next != id;
-          rows.addAll(List.of(row(id, version, "DELETE", "TRUE"), row(next, version, "INSERT", "TRUE")));
+          rows.addAll(
+              List.of(row(id, version, "DELETE", "TRUE"), row(next, version, "INSERT", "TRUE")));
           source.remove(id);
           source.put(next, version);
         }

@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import java.util.ArrayList;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -11,6 +10,7 @@ import aloof.storage.replica.TestBank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,8 @@ class StrippingTest {
   }
 
   private static LoadOptions dry(LoadOptions real) {
-    return new LoadOptions(real.read(), false, true, false, null, real.versioning(), real.accepted());
+    return new LoadOptions(
+        real.read(), false, true, false, null, real.versioning(), real.accepted());
   }
 
   @BeforeEach
@@ -99,7 +100,8 @@ class StrippingTest {
     for (Versioning versions : List.of(Versioning.NONE, new Versioning("a", null, null))) {
       String lacksCard = "id,a,b,at\n1,2,2,2024-01-01\n";
       assertRefused("no column 'card'", () -> load(lacksCard, dry(TIMED.with(versions))));
-      assertRefused("--time-column", () -> load("id,a,b,card\n1,2,2,5\n", dry(UNTIMED.with(versions))));
+      assertRefused(
+          "--time-column", () -> load("id,a,b,card\n1,2,2,5\n", dry(UNTIMED.with(versions))));
       load(lacksCard, dry(TIMED.with(versions).with(MEANT)));
       load("id,a,b\n2,2,2\n3,2,2\n", dry(UNTIMED.with(versions)));
     }

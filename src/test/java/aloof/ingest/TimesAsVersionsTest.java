@@ -34,13 +34,15 @@ class TimesAsVersionsTest {
     return versions("id,a,b,at,v\n1,2,3,," + String.join("\n1,2,3,,", cells), format, "v", null);
   }
 
-  private List<Version> versions(String text, String format, String column, Path rejects) throws IOException {
+  private List<Version> versions(String text, String format, String column, Path rejects)
+      throws IOException {
     var input = new InputFiles(List.of(Files.writeString(dir.resolve("in.csv"), text)));
     var read = options("timeColumn", "at", "timeFormat", format, "timeZone", "America/New_York");
     var load = new LoadOptions(read, false, false, false, rejects);
     List<Version> versions = new ArrayList<>();
     try (var scan =
-        new Scan(Scanned.AB, false, load.with(new Versioning(column, null, null)), Listener.SILENT)) {
+        new Scan(
+            Scanned.AB, false, load.with(new Versioning(column, null, null)), Listener.SILENT)) {
       scan.read(
           input,
           batch -> versions.addAll(Arrays.asList(batch.versions()).subList(0, batch.rows())));

@@ -208,7 +208,8 @@ final class CsvRows {
       char first = chars[fieldStarts[rowStarts[rows]]];
       return (first == '-' || first == '(')
           && DECORATION.matcher(text(rows, 0)).matches()
-          && texts(rows).stream().allMatch(cell -> cell.equals("-") || DECORATION.matcher(cell).matches());
+          && texts(rows).stream()
+              .allMatch(cell -> cell.equals("-") || DECORATION.matcher(cell).matches());
     }
 
     long line() {

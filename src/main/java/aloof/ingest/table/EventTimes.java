@@ -95,7 +95,9 @@ public final class EventTimes {
 
   /** The same for a column other than the event time, which may be spelled in its own way. */
   public @Nullable Object asOtherVersion(@Nullable Object cell) {
-    if (!ordersVersions || !(cell instanceof String text) || !YEAR_LAST.matcher(text.strip()).matches()) {
+    if (!ordersVersions
+        || !(cell instanceof String text)
+        || !YEAR_LAST.matcher(text.strip()).matches()) {
       return cell;
     }
     try {

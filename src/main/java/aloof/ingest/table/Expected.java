@@ -19,13 +19,18 @@ public record Expected(
     List<String> attributes,
     List<String> unread) {
   public Expected(
-      ReadOptions options, boolean textIds, List<String> features, List<String> attributes, List<String> unread) {
+      ReadOptions options,
+      boolean textIds,
+      List<String> features,
+      List<String> attributes,
+      List<String> unread) {
     this(
         options.idColumn(),
         textIds,
         features,
         Stream.of(options.timeColumn(), options.listColumn()).filter(Objects::nonNull).toList(),
-        attributes, unread);
+        attributes,
+        unread);
   }
 
   public List<String> names() {

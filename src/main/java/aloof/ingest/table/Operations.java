@@ -1,11 +1,11 @@
 package aloof.ingest.table;
 
-import static aloof.storage.piece.Operation.SECOND_HALF;
-import static aloof.storage.piece.Operation.FIRST_HALF;
 import static aloof.storage.piece.Operation.AFTER;
 import static aloof.storage.piece.Operation.BEFORE;
 import static aloof.storage.piece.Operation.CLEAR;
 import static aloof.storage.piece.Operation.DELETE;
+import static aloof.storage.piece.Operation.FIRST_HALF;
+import static aloof.storage.piece.Operation.SECOND_HALF;
 import static aloof.storage.piece.Operation.STORE;
 
 import aloof.storage.piece.Operation;
@@ -80,7 +80,9 @@ public final class Operations {
   /** The one that goes with this column of operations, or {@link ColumnMap#NONE}. */
   public static int updateColumn(Table table, String column) {
     return IntStream.range(0, table.columns().size())
-        .filter(at -> ColumnMap.key(table.columns().get(at).name()).equals(ColumnMap.key(UPDATE_COLUMN)))
+        .filter(
+            at ->
+                ColumnMap.key(table.columns().get(at).name()).equals(ColumnMap.key(UPDATE_COLUMN)))
         .filter(_ -> marksUpdates(column))
         .findFirst()
         .orElse(ColumnMap.NONE);

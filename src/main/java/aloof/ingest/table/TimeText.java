@@ -1,10 +1,10 @@
 package aloof.ingest.table;
 
-import java.time.DateTimeException;
-import java.time.LocalTime;
 import com.google.common.base.Strings;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -78,7 +78,8 @@ public final class TimeText {
     if (hour == 24 && !time.equals(LocalTime.MIDNIGHT)) {
       throw new DateTimeException("A day ends at 24:00.");
     }
-    LocalDateTime local = LocalDate.parse(parts.group("date"), DATE).plusDays(hour / 24).atTime(time);
+    LocalDateTime local =
+        LocalDate.parse(parts.group("date"), DATE).plusDays(hour / 24).atTime(time);
     String zone = parts.group("zone");
     return zone == null ? local : inZone(local, zone(zone));
   }

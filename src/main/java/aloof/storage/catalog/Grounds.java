@@ -1,13 +1,13 @@
 package aloof.storage.catalog;
 
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.Range;
-import com.google.common.collect.Lists;
-import java.util.Comparator;
 import aloof.proto.LoadGrounds;
 import aloof.proto.LoadReceipt;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -53,7 +53,8 @@ public final class Grounds {
               .toList());
     }
     var grounds = LoadGrounds.newBuilder();
-    all.asRanges().forEach(each -> grounds.addEnds(each.lowerEndpoint()).addEnds(each.upperEndpoint() - 1));
+    all.asRanges()
+        .forEach(each -> grounds.addEnds(each.lowerEndpoint()).addEnds(each.upperEndpoint() - 1));
     return grounds.build();
   }
 
@@ -64,9 +65,7 @@ public final class Grounds {
 
   /** Whether a release that noted no grounds has passed over rows of these files. */
   static boolean areUnknown(LoadReceipt load) {
-    return isBeforeSixth(load)
-        && load.getPassedOver() > 0
-        && load.getQuery() == 0;
+    return isBeforeSixth(load) && load.getPassedOver() > 0 && load.getQuery() == 0;
   }
 
   public static boolean includeAny(LoadGrounds grounds, Collection<Long> positions) {

@@ -1,7 +1,5 @@
 package aloof.storage.load;
 
-import aloof.storage.catalog.Grounds;
-import aloof.proto.CatalogReply;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -10,6 +8,7 @@ import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.CompactRequest;
@@ -29,6 +28,7 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.Etags;
+import aloof.storage.catalog.Grounds;
 import aloof.task.Scheduler;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -218,7 +218,9 @@ public final class BankClient {
    */
   public Optional<Load> recall(String key, boolean deletion) {
     return receipt(key)
-        .map(first -> CatalogReply.newBuilder().setResult(CatalogResult.newBuilder().setReceipt(first)))
+        .map(
+            first ->
+                CatalogReply.newBuilder().setResult(CatalogResult.newBuilder().setReceipt(first)))
         .map(
             reply ->
                 new Load(
@@ -242,10 +244,13 @@ public final class BankClient {
         columns,
         lacksTime,
         state.getHead().getLayout().getPartitions(),
-        new IdLookup(VersionRules.getDefaultInstance(), columns.attributes(), state, peers, scheduler));
+        new IdLookup(
+            VersionRules.getDefaultInstance(), columns.attributes(), state, peers, scheduler));
   }
 
-  /** The orders of features in which releases before 0.6.0 have loaded, as far as receipts go back. */
+  /**
+   * The orders of features in which releases before 0.6.0 have loaded, as far as receipts go back.
+   */
   public List<List<String>> earlierOrders() {
     List<LoadReceipt> loads = loads(Integer.MAX_VALUE);
     CatalogHead head = state().getHead();
@@ -382,15 +387,24 @@ public final class BankClient {
     return Expiry.run(Expiry.keyAfter(load), before, precondition, peers, scheduler);
   }
 
-  /** That step's receipt, or that of a like expiry by which somebody has made up for it. An earlier release's has a random key, and may have read the time otherwise, so any expiry after its load counts. */
+  /**
+   * That step's receipt, or that of a like expiry by which somebody has made up for it. An earlier
+   * release's has a random key, and may have read the time otherwise, so any expiry after its load
+   * counts.
+   */
   public Optional<LoadReceipt> expiryAfter(LoadReceipt load, Instant before) {
-    int since = Math.clamp(state().getHead().getPosition() - load.getPosition(), 1, Integer.MAX_VALUE);
+    int since =
+        Math.clamp(state().getHead().getPosition() - load.getPosition(), 1, Integer.MAX_VALUE);
     return receipt(Expiry.keyAfter(load))
         .or(
             () ->
                 loads(since).reversed().stream()
                     .filter(change -> change.getPosition() > load.getPosition())
-                    .filter(change -> Grounds.isBeforeSixth(load) ? change.getExpiry() : Expiry.isReceiptOf(before, change))
+                    .filter(
+                        change ->
+                            Grounds.isBeforeSixth(load)
+                                ? change.getExpiry()
+                                : Expiry.isReceiptOf(before, change))
                     .findFirst());
   }
 

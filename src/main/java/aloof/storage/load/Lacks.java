@@ -1,10 +1,10 @@
 package aloof.storage.load;
 
-import aloof.model.Schema;
-import java.util.function.BooleanSupplier;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.proto.RivalQuery;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** What a load's source has no column for, and so would strip from the records that it replaces. */
 public record Lacks(boolean time, List<String> attributes) {

@@ -108,7 +108,9 @@ public final class Load implements AutoCloseable {
   private long revision;
   private boolean ended;
 
-  /** Its rows or its etag were refused, which says nothing against another request under its key. */
+  /**
+   * Its rows or its etag were refused, which says nothing against another request under its key.
+   */
   private boolean refused;
 
   /**

@@ -16,8 +16,8 @@ import java.util.TreeMap;
 /**
  * Refuses a load in which half of an update would delete a record. An update that changes an id
  * leaves an image from before alone under the old id, and one from after alone under the new. So a
- * version with more lone images from before than from after has lost some of its rows. An image from
- * after whose id was in use has lost its own, and excuses none.
+ * version with more lone images from before than from after has lost some of its rows. An image
+ * from after whose id was in use has lost its own, and excuses none.
  */
 final class LoneImages implements VersionedLoad.Hearer {
   private final Offers offers;

@@ -38,7 +38,9 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
     }
     found.removeIf(lone -> !wanted.test(lone.offer.version()));
     List<StoredId> stored = lookup.ask(partition, Lists.transform(found, LoneRow::id));
-    return IntStream.range(0, found.size()).mapToObj(i -> found.get(i).with(stored.get(i))).toList();
+    return IntStream.range(0, found.size())
+        .mapToObj(i -> found.get(i).with(stored.get(i)))
+        .toList();
   }
 
   private static void addOfOneId(
@@ -104,7 +106,7 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
     if (order(offer.version()) >= 0) {
       return isPaired();
     }
-    return !older.isEmpty() && order(older.getFirst().version()) < 0
+    return (!older.isEmpty() && order(older.getFirst().version()) < 0)
         ? older.getFirst().operation().stores()
         : stored.getRecord() || stored.getContent() > 0;
   }

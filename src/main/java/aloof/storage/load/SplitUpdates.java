@@ -167,7 +167,8 @@ final class SplitUpdates {
 
   private boolean has(Set<Half> halves, Version version, boolean first) {
     return notedVersions.contains(version)
-        && halves.stream().anyMatch(half -> half.first() == first && half.version().equals(version));
+        && halves.stream()
+            .anyMatch(half -> half.first() == first && half.version().equals(version));
   }
 
   /** A share's sorted rows without the first halves that are passed over. Safe for many threads. */
@@ -193,7 +194,10 @@ final class SplitUpdates {
     for (boolean first : List.of(true, false)) {
       List<Half> kind = noted.stream().filter(half -> half.first() == first).toList();
       for (Half half : kind.subList(Math.max(0, kind.size() - MOST_NOTED), kind.size())) {
-        note.addHalvesBuilder().setVersion(half.version().toMessage()).setFirst(first).setId(half.id());
+        note.addHalvesBuilder()
+            .setVersion(half.version().toMessage())
+            .setFirst(first)
+            .setId(half.id());
       }
     }
     return Optional.of(note.build().toByteString());

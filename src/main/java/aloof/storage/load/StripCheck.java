@@ -1,6 +1,5 @@
 package aloof.storage.load;
 
-import java.util.function.Predicate;
 import aloof.model.Attributes;
 import aloof.model.Schema;
 import aloof.proto.StoredId;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,8 @@ public final class StripCheck implements VersionedLoad.Hearer {
   private void add(long key, byte @Nullable [] text, byte[] attributes) {
     Set<String> has = Set.copyOf(Attributes.decode(schema.attributes(), attributes).keySet());
     if (lacksTime || has.size() < schema.attributes().size()) {
-      rows.put(IdKeys.partition(key, partitions), new Row(new IdLookup.Id(key, text, NO_VERSION), has));
+      rows.put(
+          IdKeys.partition(key, partitions), new Row(new IdLookup.Id(key, text, NO_VERSION), has));
     }
     if (rows.size() == VersionedLoad.REQUEST_ROWS) {
       lookUp();
@@ -86,6 +87,7 @@ public final class StripCheck implements VersionedLoad.Hearer {
     if (!lacks.equals(Lacks.NOTHING)) {
       lookUp();
     }
-    lacks.refuse(() -> replacesTimed, () -> lacks.attributes().stream().anyMatch(lostAttributes::contains));
+    lacks.refuse(
+        () -> replacesTimed, () -> lacks.attributes().stream().anyMatch(lostAttributes::contains));
   }
 }

@@ -1,6 +1,5 @@
 package aloof.storage.load;
 
-import com.google.common.hash.Hashing;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -20,6 +19,7 @@ import aloof.storage.piece.Batch;
 import aloof.storage.piece.IdDigest;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

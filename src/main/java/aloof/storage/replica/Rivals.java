@@ -1,7 +1,5 @@
 package aloof.storage.replica;
 
-import com.google.common.collect.Sets;
-import java.util.concurrent.atomic.AtomicBoolean;
 import aloof.model.Attributes;
 import aloof.model.Rows;
 import aloof.proto.RivalQuery;
@@ -10,12 +8,14 @@ import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,26 +1,23 @@
 package aloof.storage.replica;
 
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import com.google.common.collect.Lists;
-import aloof.storage.piece.KeySearch;
-import aloof.storage.catalog.BankSchemas;
-import aloof.model.Rows;
 import aloof.model.Attributes;
-import aloof.proto.StoredId;
+import aloof.model.Rows;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
 import aloof.proto.LoadGrounds;
+import aloof.proto.StoredId;
 import aloof.proto.VersionRules;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Ruling;
+import aloof.storage.piece.KeySearch;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,8 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part of a versioned load: it finds what {@link Contest} needs to rule on each row. */
@@ -92,7 +92,9 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
                 .forEach(name -> stored.get(i).addAttributes(asked.indexOf(name)));
           };
         });
-    return JudgeReply.newBuilder().addAllStored(Lists.transform(stored, StoredId.Builder::build)).build();
+    return JudgeReply.newBuilder()
+        .addAllStored(Lists.transform(stored, StoredId.Builder::build))
+        .build();
   }
 
   private static Version version(JudgeRequest request, int row) {
@@ -157,7 +159,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
   }
 
   /** Has each row heard once, with its id's stamp. */
-  private void findStamps(CatalogView view, JudgeRequest request, BiConsumer<Integer, @Nullable Stamp> hearing) {
+  private void findStamps(
+      CatalogView view, JudgeRequest request, BiConsumer<Integer, @Nullable Stamp> hearing) {
     OfferedIds ids = ids(view, request, IntStream.range(0, request.getKeysCount()));
     BitSet found = new BitSet();
     for (Piece piece : ListedPiece.pieces(fetcher.stamps(view, request.getPartition()))) {
@@ -212,7 +215,10 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
 
   /** Tells each piece's reader of the live records in it that the asked rows' ids have. */
   private void findRecords(
-      CatalogView view, JudgeRequest request, int[] asked, Function<ListedPiece, KeySearch.Hits> readers) {
+      CatalogView view,
+      JudgeRequest request,
+      int[] asked,
+      Function<ListedPiece, KeySearch.Hits> readers) {
     if (asked.length == 0) {
       return;
     }

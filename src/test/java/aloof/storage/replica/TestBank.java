@@ -1,9 +1,10 @@
 package aloof.storage.replica;
 
 import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
-import aloof.model.Schema;
 import aloof.proto.CatalogQuery;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceFile;
