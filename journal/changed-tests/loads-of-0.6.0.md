@@ -10,3 +10,4 @@ The fixer, a model, lists them here. No second model has ruled on them yet.
 | `FoldersTest`, two cases | Their parts of no bytes have Hadoop's checksums now, since [others are refused](../bugs/loads-plain-part-cut-to-nothing.md). The assertions are the same |
 | `DryRunTest` | No longer expected to fail. It has the same case, and more |
 | `StrippingTest`, `TimesAsVersionsTest` | A helper takes more arguments |
+| `RivalsTest.norARepeatedLoadThatAnEarlierReleaseStored` | Its made-up old commit drops the catalog's life too, as those of other tests do. With it, the commit was not applied, and the test failed. The assertions are the same |

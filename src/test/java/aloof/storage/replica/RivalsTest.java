@@ -278,7 +278,7 @@ class RivalsTest {
     assertThrows(Unavailable.class, () -> bank.load(bank.client, "day", bank.rows(0, 9, 2)));
     bank.steps.withhold = _ -> false;
     CatalogCommand.Builder old = bank.steps.withheld.getFirst().toBuilder();
-    old.getCommitBuilder().clearBegunRevision().clearSeenRevision();
+    old.getCommitBuilder().clearIfLife().clearBegunRevision().clearSeenRevision();
     bank.steps.withheld.addFirst(old.build());
     bank.deliverLate();
     BankClient late = request();
