@@ -1,5 +1,9 @@
 package aloof.ledger;
 
+import aloof.proto.Feeds;
+import aloof.proto.Question;
+import aloof.proto.LedgerCommand;
+import com.google.common.collect.Lists;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -163,5 +167,56 @@ class ScheduleChangeTest {
     RunRecord run = night();
     assertEquals(Status.RUNNING, run.getStatus());
     assertEquals(test.now + DEADLINE.toMillis(), run.getDeadline());
+  }
+
+  private static NightlySchedule.Builder usual(String time, String waitUntil) {
+    var schedule = daily(time, "UTC").clearQuestions().setQuestion(top(1000));
+    return Nightly.withDay(schedule.setWaitUntil(waitUntil).build()).toBuilder();
+  }
+
+  private String windowAfterTheWait() {
+    test.now = Nightly.next(current()).getWaitsUntil();
+    return window();
+  }
+
+  @Test
+  void theDefaultDaySkipsNoHourWhenAWaitChangesItsKind() {
+    set("2027-03-02T12:00:00Z", usual("22:00", ""));
+    night();
+    set("2027-03-03T15:00:00Z", usual("22:00", "23:00"));
+    assertEquals(
+        "since 2027-03-02T00:00:00Z and before 2027-03-03T22:00:00Z", windowAfterTheWait());
+    set("2027-03-04T15:00:00Z", usual("02:00", "03:00"));
+    assertEquals(
+        "since 2027-03-03T22:00:00Z and before 2027-03-05T00:00:00Z", windowAfterTheWait());
+  }
+
+  @Test
+  void aMakeUpByHandNamesTheFeedsThatAreStillLate() {
+    set("2027-03-01T12:00:00Z", daily("02:00", "UTC").setWaitUntil("02:00"));
+    RunRecord failed = night();
+    test.end(failed.getQuestion().getRun(), Status.INCOMPLETE);
+    var report = LedgerCommand.Report.newBuilder().setBank("a");
+    report.getReportBuilder().setFeedDay("2027-03-01");
+    test.apply(LeaderTerm.command().setReport(report));
+
+    Question again = failed.getQuestion().toBuilder().clearSnapshot().build();
+    Feeds feeds = test.ledger.run(test.start(Ledger.OPERATOR, again.toBuilder())).getFeeds();
+    assertEquals(Feeds.newBuilder().setDay("2027-03-01").addLate("b").build(), feeds);
+    long without = test.start(Ledger.OPERATOR, again.toBuilder().addWithout("b"));
+    assertEquals(feeds.toBuilder().clearLate().build(), test.ledger.run(without).getFeeds());
+  }
+
+  @Test
+  void twoQuestionsWhoseWindowsCoincideCanBeMadeUpTogether() {
+    set(
+        "2027-03-01T12:00:00Z",
+        daily("00:00", "UTC").addQuestions(named("recent").setLastMillis(86_400_000)));
+    night();
+    long first =
+        test.start(Ledger.OPERATOR, StartRun.newBuilder().addAllQuestions(test.history.standing()));
+    List<RunRecord> group = test.history.group(test.ledger.run(first));
+    assertEquals(test.history.standing(), Lists.transform(group, RunRecord::getStanding));
+    assertEquals(2, group.stream().map(RunRecord::getKey).distinct().count());
   }
 }

@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import java.util.stream.DoubleStream;
 import static aloof.solve.Orders.inOrders;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -78,6 +79,42 @@ class ForecastTest {
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());
+  }
+
+  /** Evenly on a sphere. A window from time 0 on holds the older records too. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 0})
+  void alsoWhenOnlyOlderRecordsAreNeighbors(long since) {
+    int records = 35_000;
+    int features = 9;
+    inOrders(
+        1,
+        threads -> {
+          var consortium = new MemoryConsortium(Schema.numbered(features, false), 2, 1, threads);
+          SplittableRandom random = new SplittableRandom(1);
+          long[] ids = LongStream.range(0, records).toArray();
+          for (List<List<LiveRows>> bank : consortium.data) {
+            double[] values =
+                Stream.generate(() -> around(new double[features], 1, random))
+                    .limit(records)
+                    .flatMapToDouble(ForecastTest::normalized)
+                    .toArray();
+            long[] times = Arrays.stream(ids).map(id -> id < 5000 ? 0 : 1).toArray();
+            var rows = MemoryRows.of("all", features, ids, values).at(times);
+            bank.getFirst().add(new LiveRows(rows, new BitSet()));
+          }
+          consortium.cap = 2500;
+          var question = Question.newBuilder().setTop(100).setNeighbors(50).setNeighborsBefore(1);
+          question.getWindowBuilder().setSince(since).setUntil(2);
+          var result = consortium.run(question);
+          assertTrue(reason(result).contains("can't settle them"), reason(result));
+          assertTrue(result.disclosed() < consortium.cap, "disclosed " + result.disclosed());
+        });
+  }
+
+  private static DoubleStream normalized(double[] point) {
+    double length = Math.sqrt(Arrays.stream(point).map(value -> value * value).sum());
+    return Arrays.stream(point).map(value -> value / length);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package aloof.gateway.privacy;
 
+import aloof.proto.RunRecord;
+import aloof.ledger.StandingQuestions;
 import static aloof.gateway.privacy.TestBank.full;
 import static aloof.gateway.privacy.TestBank.window;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -84,6 +86,28 @@ class WindowEdgesTest {
     assertTrue(answers("b", window(9 * HOUR, 33 * HOUR)));
     assertTrue(answers("a", window(-HOUR, DAY - HOUR)));
     assertFalse(answers("a", window(5 * HOUR, 29 * HOUR)));
+  }
+
+  /** The ledger takes any later window of the last 24 hours for the standing question. */
+  private Rule standing(long nightsSince, long since) {
+    Question asked = window(nightsSince, nightsSince + DAY).build();
+    RunRecord run =
+        bank.alongside("b", window(since, since + DAY)).toBuilder()
+            .setRoutine(true)
+            .setStanding(StandingQuestions.of(asked).toBuilder().setLastMillis(DAY))
+            .build();
+    bank.history.change(run.toBuilder());
+    return bank.privacy.admission().judge(run);
+  }
+
+  @Test
+  void aStandingQuestionGivesOtherMembersNoEdge() {
+    assertEquals(Rule.ADMITTED, standing(22 * HOUR, 22 * HOUR), "before the first night");
+    assertEquals(Rule.STANDING_ONLY, standing(22 * HOUR, 62 * HOUR));
+    assertEquals(Rule.STANDING_ONLY, standing(22 * HOUR, 62 * HOUR), "nor does a second try");
+    assertEquals(Rule.ADMITTED, standing(22 * HOUR, DAY));
+    bank.set("{'memberRuns': 'any'}");
+    assertEquals(Rule.ADMITTED, standing(22 * HOUR, 62 * HOUR));
   }
 
   @Test
