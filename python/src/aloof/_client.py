@@ -331,6 +331,8 @@ def _warn_about(run: Json) -> None:
     }.items():
         if run.get(field):
             warnings.warn(f"Run {run['run']} {doubt} {', '.join(run[field])}.", stacklevel=3)
+    if since := run.get("unlistedSince"):
+        warnings.warn(f"The schedule has no list from {since} to {run['since']}.", stacklevel=3)
 
 
 def _batches(ids: Iterable[str]) -> Iterator[list[str]]:

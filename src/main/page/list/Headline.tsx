@@ -79,6 +79,11 @@ export function Notices({
           Records of {shown.feedDay} may be missing, from the list and as neighbors.
         </Notice>
       )}
+      {shown?.unlistedSince && (
+        <Notice tone="warn" title="Some hours before this list are in none of the schedule’s.">
+          A night failed or was not scheduled. The operator can run the events from {shown.unlistedSince} to {shown.since}.
+        </Notice>
+      )}
       {shown?.shrunkBanks && (
         <Notice tone="warn" title={`Most records of ${shown.shrunkBanks.join(', ')} are gone since the list before.`}>
           If that was a mistake, the bank can undo it for a day.

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -51,10 +52,15 @@ final class BankSession {
   private static final int PAGE_BYTES = 2 << 20;
   private static final Duration PROGRESS_WAIT = Duration.ofSeconds(10);
 
+  private static final Duration ASK_ABLE_EVERY = Duration.ofSeconds(5);
+
   private final String bank;
   private final LeaderTerm lead;
   final LinkMeter meter = LinkMeter.atCoordinator();
   final Fence fence;
+
+  /** Whether a night's final lists wait for this bank. */
+  private volatile boolean awaited;
 
   // Guarded by this.
   private final Map<Long, PositionMark> pins = new TreeMap<>();
@@ -77,11 +83,18 @@ final class BankSession {
 
     volatile @Nullable BrokenInvariant broken;
 
+    /** While the bank is awaited: since when it says that it can answer, or 0. */
+    private volatile long ableSince;
+
+    /** Before this time it isn't asked that again. */
+    private long askAbleAt;
+
     /** The ready snapshots of which the ledger knows whether this link's bank holds them. */
     private final Set<Long> pinsChecked = ConcurrentHashMap.newKeySet();
 
     Session(Link<ToBank> link, LinkHello hello, LinkMeter meter, LeaderTerm lead) {
       this.meter = meter;
+      askAbleAt = lead.scheduler.nanos();
       this.calls = new OpenCalls<>(lead.scheduler);
       this.progress = new ProgressKeeper(link.peer().bank(), link, hello, lead);
       this.link = link;
@@ -191,13 +204,14 @@ final class BankSession {
     HistoryPage page = lead.history.page(bank, fed.revision, PAGE_BYTES);
     List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
     Map<Long, PositionMark> ready = HeldSnapshots.pins(bank, fed.pinsChecked, lead);
-    if (!fed.progress.isChecked()
-        || (page.getRevision() == page.getAfter() && unpinned.isEmpty() && ready.isEmpty())) {
+    boolean asksAble = awaited && lead.scheduler.nanos() - fed.askAbleAt >= 0;
+    boolean news = page.getRevision() != page.getAfter() || !unpinned.isEmpty() || !ready.isEmpty();
+    if (!fed.progress.isChecked() || !(news || asksAble)) {
       // It has heard how its last runs ended. Its next hello is told that it has left.
       if (!lead.ledger.members().names().contains(bank) && !isInARun()) {
         fed.link.close();
       } else {
-        lead.scheduler.await(change, LeaderTerm.IDLE);
+        lead.scheduler.await(change, awaited ? ASK_ABLE_EVERY : LeaderTerm.IDLE);
       }
       return;
     }
@@ -210,6 +224,7 @@ final class BankSession {
                     .setBehind(fed.progress.isBehind()))
             .addAllPin(unpinned)
             .putAllReady(ready)
+            .setAsksAble(asksAble)
             .addAllDoubted(lead.history.readyInBackup(bank));
     SyncReply reply =
         answer(
@@ -231,8 +246,31 @@ final class BankSession {
       fed.pinsChecked.removeIf(lead.history::isGone);
       fed.pinsChecked.addAll(ready.keySet());
     }
+    if (asksAble) {
+      fed.askAbleAt = lead.scheduler.nanos() + ASK_ABLE_EVERY.toNanos();
+      if (!reply.getAble() || fed.ableSince == 0) {
+        fed.ableSince = reply.getAble() ? lead.now() : 0;
+      }
+    }
     fed.revision = reply.getRevision();
     lead.changed.fire();
+  }
+
+  /**
+   * Since when an awaited bank can answer, if it can. A link doesn't show that, since its gateways
+   * may run while too many of its nodes are off.
+   */
+  OptionalLong ableSince(boolean isAwaited) {
+    Session open = open();
+    if (awaited != isAwaited) {
+      awaited = isAwaited;
+      if (open != null) {
+        open.ableSince = 0;
+      }
+      lead.changed.fire();
+    }
+    long since = open != null && isAwaited ? open.ableSince : 0;
+    return since == 0 ? OptionalLong.empty() : OptionalLong.of(since);
   }
 
   /** The bug that keeps the bank from hearing of runs or pinning their snapshots, if any. */

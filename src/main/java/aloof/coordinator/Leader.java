@@ -90,6 +90,7 @@ final class Leader {
         drivers.put(run.getQuestion().getRun(), started.getLast());
       }
     }
+    started.forEach(driver -> driver.join(started));
     List<RunGroup.Member> members = started.stream().map(RunDriver::member).toList();
     List<CompletableFuture<Outcome>> outcomes =
         group.getFirst().getQuestion().getMethod() == Question.Method.SCORE
@@ -159,7 +160,13 @@ final class Leader {
   }
 
   private Duration followUp() {
-    FollowUps.due(lead.ledger, unreachable(), lead.now())
+    FollowUps followUps = new FollowUps(lead.ledger, lead.now());
+    List<String> away = followUps.away();
+    Map<String, Long> back = new TreeMap<>();
+    lines.forEach(
+        (bank, line) -> line.ableSince(away.contains(bank)).ifPresent(at -> back.put(bank, at)));
+    followUps
+        .due(unreachable(), back)
         .ifPresent(
             start ->
                 lead.write(LeaderTerm.command().setRequestedBy(Ledger.OPERATOR).setStart(start)));

@@ -31,6 +31,7 @@ final class RunBanks implements Banks {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private volatile boolean decided;
+  private volatile boolean wereCalled;
 
   // When a stop was last looked for in vain. A look reads every bank, and each call asks for one.
   private volatile long policyClearAt = -1;
@@ -161,6 +162,10 @@ final class RunBanks implements Banks {
     return lines.values().stream().filter(line -> !line.isLinked()).map(BankSession::bank).toList();
   }
 
+  boolean wereCalled() {
+    return wereCalled;
+  }
+
   /** The banks that owe an answer. */
   List<String> busy() {
     List<String> unheard = undecided();
@@ -172,6 +177,7 @@ final class RunBanks implements Banks {
   }
 
   private synchronized void noteCall(String bank) {
+    wereCalled = true;
     called.add(bank);
   }
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Hosts one run's solver on the leading coordinator, and writes its outcome to the ledger. */
 final class RunDriver implements RunKeeper {
@@ -53,6 +54,10 @@ final class RunDriver implements RunKeeper {
   private final boolean inherited;
 
   private volatile Progress progress;
+  private volatile List<RunDriver> group = List.of();
+
+  /** The banks that owed an answer when the run stopped. */
+  private volatile List<String> lastBusy = List.of();
 
   /** Kept once seen, since the bank's link may break before the run's end is written. */
   private volatile Optional<MemberStop> memberStop = Optional.empty();
@@ -76,6 +81,25 @@ final class RunDriver implements RunKeeper {
         .solve();
   }
 
+  void join(List<RunDriver> together) {
+    group = together;
+  }
+
+  /** Until its turn in its group comes, a run waits for the banks that the others wait for. */
+  private List<String> busy() {
+    return banks.wereCalled()
+        ? banks.busy()
+        : Stream.concat(Stream.of(this), group.stream())
+            .flatMap(each -> each.owing().stream())
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  private List<String> owing() {
+    return banks.isClosed() ? lastBusy : banks.busy();
+  }
+
   RunGroup.Member member() {
     return new RunGroup.Member(run.getQuestion(), banks, this);
   }
@@ -90,7 +114,8 @@ final class RunDriver implements RunKeeper {
       }
       lead.scheduler.await(CompletableFuture.anyOf(change, solving), lead.until(run.getDeadline()));
     }
-    List<String> busy = banks.busy();
+    List<String> busy = busy();
+    lastBusy = busy;
     banks.close();
     while (isOurs()) {
       try {
@@ -273,7 +298,7 @@ final class RunDriver implements RunKeeper {
 
   List<String> waitingFor() {
     List<String> away = banks.unreachable();
-    return away.isEmpty() ? banks.busy() : away;
+    return away.isEmpty() ? busy() : away;
   }
 
   private RunTally tally() {

@@ -106,7 +106,7 @@ public final class OwnListStore implements OwnLists, StateMachine {
     long id = run.getQuestion().getRun();
     return digest(run).isEmpty()
         ? "Run %d has no list for each bank. Ask for one with per-bank.".formatted(id)
-        : "%s has lost its own list of run %d with its data. Ask the same question on snapshot %d again."
+        : "%s has lost its own list of run %d with its data. Ask the same question again: on snapshot %d if that is still ready, or else on a new one."
             .formatted(bank, id, run.getQuestion().getSnapshot());
   }
 

@@ -46,9 +46,6 @@ final class RunHost {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
 
-  /** How long past a run's time a bank that hears nothing holds its state. */
-  private static final Duration OVERDUE = Duration.ofMinutes(5);
-
   private final ReplicatedLog log;
   private final HistoryCopy copy;
   private final History history;
@@ -186,6 +183,7 @@ final class RunHost {
     scheduler.join(copied);
     request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
     reply.addAllLacked(lacked(request.getReadyMap()));
+    reply.setAble(request.getAsksAble() && bank.health().getReady());
     return reply.setRevision(history.wantsAfter()).build();
   }
 
@@ -310,7 +308,7 @@ final class RunHost {
     }
     long now = scheduler.nanos();
     long since = firstAskedAt.computeIfAbsent(run.getQuestion().getRun(), _ -> now);
-    return Duration.ofNanos(now - since).minus(OVERDUE).toMillis()
+    return Duration.ofNanos(now - since).minus(Privacy.OVERDUE).toMillis()
         < run.getDeadline() - run.getRequestedAt();
   }
 
@@ -334,6 +332,7 @@ final class RunHost {
 
   void leave() {
     overUpTo = bank.pinned().stream().reduce(0L, Math::max);
+    privacy.noteLeft();
     changed.fire();
   }
 

@@ -4,11 +4,17 @@ import aloof.proto.LedgerSettings;
 import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import aloof.proto.RunSpending;
+import aloof.proto.SnapshotRecord;
 import aloof.proto.StartRun;
 import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What follows a night that has ended waiting for some banks, if the operator has chosen so: the
@@ -18,58 +24,148 @@ import java.util.Optional;
 public final class FollowUps {
   private static final Duration STALE_AFTER = Duration.ofDays(1);
 
-  private FollowUps() {}
+  /** A final run waits out any outage. It ends early only if a bank leaves or loses data. */
+  private static final List<String> FINAL_TRIES = List.of("final", "final 2", "final 3");
+
+  private final Ledger ledger;
+  private final History history;
+  private final NightlySchedule schedule;
+  private final long now;
+
+  /** The last night's runs that still lack their lists. */
+  private final List<RunRecord> owed;
+
+  public FollowUps(Ledger ledger, long now) {
+    this.ledger = ledger;
+    this.now = now;
+    history = ledger.history();
+    LedgerSettings settings = ledger.settings();
+    schedule = settings.getSchedule();
+    boolean follows =
+        schedule.getProvisional() && !settings.getHeld() && now < schedule.getNextAt();
+    List<RunRecord> night =
+        follows ? settings.getNightRunsList().stream().map(ledger::run).toList() : List.of();
+    owed =
+        night.stream().allMatch(Records::isSettled)
+            ? night.stream().filter(this::isOwed).toList()
+            : List.of();
+  }
+
+  /** The members for which the night has waited in vain. */
+  public List<String> away() {
+    return ledger.members().names().stream()
+        .filter(bank -> owed.stream().anyMatch(run -> run.getWaitingForList().contains(bank)))
+        .toList();
+  }
 
   /**
    * The request that is due now, if any.
    *
    * @param unreachable the members without a link
+   * @param back since when each of those that were {@link #away} can answer, if it can
    */
-  public static Optional<StartRun> due(Ledger ledger, List<String> unreachable, long now) {
-    LedgerSettings settings = ledger.settings();
-    NightlySchedule schedule = settings.getSchedule();
-    if (!schedule.getProvisional() || settings.getHeld() || now >= schedule.getNextAt()) {
+  public Optional<StartRun> due(List<String> unreachable, Map<String, Long> back) {
+    if (owed.isEmpty()) {
       return Optional.empty();
     }
-    History history = ledger.history();
-    List<RunRecord> night = settings.getNightRunsList().stream().map(ledger::run).toList();
-    List<RunRecord> owed = night.stream().filter(run -> isOwed(run, history, now)).toList();
-    if (owed.isEmpty() || !night.stream().allMatch(Records::isSettled)) {
-      return Optional.empty();
-    }
-    List<String> members = ledger.members().names();
-    List<String> away =
-        members.stream()
-            .filter(bank -> owed.stream().anyMatch(run -> run.getWaitingForList().contains(bank)))
-            .toList();
-    StartRun.Builder start =
-        again(owed)
-            .setDeadlineMillis(Math.min(schedule.getDeadlineMillis(), schedule.getNextAt() - now));
-    String key = "night " + owed.getFirst().getNight();
-    if (!away.isEmpty() && away.size() < members.size() && isNew(key + ", provisional", history)) {
+    List<String> away = away();
+    StartRun.Builder start = again(owed);
+    long left = schedule.getNextAt() - now;
+    if (!away.isEmpty() && away.size() < ledger.members().names().size() && isNew("provisional")) {
       start.getQuestionBuilder().addAllWithout(away);
-      return Optional.of(start.setKey(key + ", provisional").build());
+      start.setDeadlineMillis(Math.min(schedule.getDeadlineMillis(), left));
+      return Optional.of(start.setKey(key("provisional")).build());
     }
-    return unreachable.isEmpty()
-            && history.status().getBehindCount() == 0
-            && isNew(key + ", final", history)
-        ? Optional.of(start.setKey(key + ", final").build())
-        : Optional.empty();
+    if (!unreachable.isEmpty()
+        || !back.keySet().containsAll(away)
+        || history.status().getBehindCount() > 0) {
+      return Optional.empty();
+    }
+    Optional<Long> drawnOn = snapshotWithTheCap();
+    if (drawnOn.isEmpty()
+        && back.entrySet().stream().anyMatch(bank -> awaitsFeed(bank.getKey(), bank.getValue()))) {
+      return Optional.empty();
+    }
+    drawnOn.ifPresent(start.getQuestionBuilder()::setSnapshot);
+    return FINAL_TRIES.stream()
+        .filter(this::isNew)
+        .findFirst()
+        .map(name -> start.setKey(key(name)).setDeadlineMillis(left).build());
   }
 
-  private static boolean isOwed(RunRecord run, History history, long now) {
-    return run.getStatus() == RunRecord.Status.INCOMPLETE
-        && run.getWaitingForCount() > 0
+  /** As long as the night would have, but not so long that the runs lack their time. */
+  private boolean awaitsFeed(String bank, long backAt) {
+    return ledger.members().feeds(owed.getFirst().getFeeds().getDay()).getLateList().contains(bank)
+        && now < backAt + Nightly.waitOf(schedule).toMillis()
+        && now < schedule.getNextAt() - schedule.getDeadlineMillis();
+  }
+
+  /** Once a question has drawn on a night's cap, a bank gives it that on no other snapshot. */
+  private Optional<Long> snapshotWithTheCap() {
+    long night = owed.getFirst().getNight();
+    return ledger.members().names().stream()
+        .flatMap(bank -> ledger.spendings().of(bank).getRunsList().stream())
+        .filter(RunSpending::hasAccount)
+        .map(RunSpending::getRun)
+        .filter(run -> run >= owed.getFirst().getQuestion().getRun())
+        .distinct()
+        .flatMap(run -> history.run(run).stream())
+        .filter(run -> run.getNight() == night)
+        .filter(run -> owed.stream().anyMatch(first -> hasSameList(run, first)))
+        .map(run -> ledger.snapshot(run.getQuestion().getSnapshot()))
+        .filter(cut -> cut.getState() == SnapshotRecord.State.READY)
+        .filter(cut -> SnapshotRules.obstacle(cut).isEmpty())
+        .map(SnapshotRecord::getVersion)
+        .min(Long::compare);
+  }
+
+  private boolean isOwed(RunRecord run) {
+    return endedWaiting(run)
         && now - run.getEndedAt() < STALE_AFTER.toMillis()
-        && history
-            .standing(run)
-            .flatMap(history::latest)
-            .filter(list -> list.getQuestion().getSnapshot() >= run.getQuestion().getSnapshot())
-            .isEmpty();
+        && makeUps(run)
+            .noneMatch(
+                later ->
+                    later.getStatus() == Status.RUNNING
+                        || later.getStatus() == Status.COMMITTED
+                        || (later.getKey().startsWith(scoped(run, "")) && !endedWaiting(later)));
   }
 
-  private static boolean isNew(String key, History history) {
-    return history.runWithKey(Ledger.scoped(Ledger.OPERATOR, key)).isEmpty();
+  private static boolean endedWaiting(RunRecord run) {
+    return run.getStatus() == Status.INCOMPLETE && run.getWaitingForCount() > 0;
+  }
+
+  /** The later runs that would give all that this one asked for. */
+  private Stream<RunRecord> makeUps(RunRecord first) {
+    Question asked = first.getQuestion();
+    List<RunRecord> later = new ArrayList<>();
+    history.walkRuns(run -> run.getQuestion().getRun() > asked.getRun() && later.add(run));
+    return later.stream()
+        .filter(run -> History.makesList(run.getQuestion()) && hasSameList(run, first))
+        .filter(run -> !Coverage.isPartial(run.getQuestion()))
+        .filter(run -> run.getQuestion().getSnapshot() >= asked.getSnapshot())
+        .filter(run -> !run.getRequestedBy().equals(Ledger.SCHEDULE))
+        .filter(run -> run.getQuestion().getPerBank() >= asked.getPerBank());
+  }
+
+  private static boolean hasSameList(RunRecord one, RunRecord other) {
+    return StandingQuestions.of(one.getQuestion())
+        .equals(StandingQuestions.of(other.getQuestion()));
+  }
+
+  private String key(String kind) {
+    return key(owed.getFirst(), kind);
+  }
+
+  private static String key(RunRecord run, String kind) {
+    return "night " + run.getNight() + ", " + kind;
+  }
+
+  private static String scoped(RunRecord run, String kind) {
+    return Ledger.scoped(Ledger.OPERATOR, key(run, kind));
+  }
+
+  private boolean isNew(String kind) {
+    return history.runWithKey(scoped(owed.getFirst(), kind)).isEmpty();
   }
 
   /** The same questions with the same windows, on a new snapshot. */

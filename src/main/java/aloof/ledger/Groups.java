@@ -22,7 +22,7 @@ public final class Groups {
   private Groups() {}
 
   /** A request's questions by their names. A lone one's may be empty. */
-  static SequencedMap<String, Question> asked(StartRun start, History history) {
+  static SequencedMap<String, Question> asked(StartRun start, History history, int format) {
     Question how =
         Coverage.normalized(
             start.getQuestion().toBuilder().clearRun().clearGroup().clearSchema().build(), history);
@@ -37,7 +37,8 @@ public final class Groups {
     StandingQuestions.check(start.getQuestionsList());
     for (StandingQuestion each : start.getQuestionsList()) {
       Question question = StandingQuestions.ask(each, how);
-      if (asked.containsValue(question)) {
+      // Two that roll differently may have one window, and each has its own latest list.
+      if (asked.containsValue(question) && !(format > 5 && StandingQuestions.rolls(each))) {
         throw new Refusal("'" + each.getName() + "' repeats another question.");
       }
       asked.put(each.getName(), question);

@@ -232,7 +232,7 @@ public final class Ledger implements StateMachine {
         return start(command.getStart(), command.getRequestedBy(), now, command.getFormat());
       }
       case CUT -> {
-        return cut(command.getCut(), command.getRequestedBy(), now);
+        return cut(command.getCut(), command.getRequestedBy(), now, command.getFormat());
       }
       case LEAD -> lead(command);
       case REPORT -> members.report(command.getReport());
@@ -343,14 +343,26 @@ public final class Ledger implements StateMachine {
     return requestedBy + "/" + key;
   }
 
-  private long cut(CutSnapshot cut, String requestedBy, long now) {
+  private long cut(CutSnapshot cut, String requestedBy, long now, int format) {
     String key = scoped(requestedBy, cut.getKey());
     Optional<SnapshotRecord> earlier = history.snapshotWithKey(key);
     if (earlier.isPresent()) {
       return earlier.get().getVersion();
     }
     checkNotHeld(requestedBy);
-    return newSnapshot(key, now, now + cut.getDeadlineMillis(), null, List.of());
+    return newSnapshot(key, now, now + cut.getDeadlineMillis(), lastFeeds(format), List.of());
+  }
+
+  /** A later snapshot may lack what the last night waited for, and its lists must say so too. */
+  private @Nullable Feeds lastFeeds(int format) {
+    return settings.getNightRunsList().stream()
+        .filter(_ -> format > 5 && settings.hasSchedule())
+        .limit(1)
+        .flatMap(id -> history.run(id).stream())
+        .filter(RunRecord::hasFeeds)
+        .map(night -> members.feeds(night.getFeeds().getDay()))
+        .findFirst()
+        .orElse(null);
   }
 
   private void checkNotHeld(String requestedBy) {
@@ -371,7 +383,11 @@ public final class Ledger implements StateMachine {
             .setSchemaVersion(schemas.forSnapshot())
             .addAllBanks(Coverage.less(members.names(), without))
             .addAllWithout(without);
-    history.change(feeds == null ? snapshot : snapshot.setFeeds(feeds));
+    if (feeds != null) {
+      snapshot.setFeeds(
+          feeds.toBuilder().clearLate().addAllLate(Coverage.less(feeds.getLateList(), without)));
+    }
+    history.change(snapshot);
     return version;
   }
 
@@ -438,7 +454,7 @@ public final class Ledger implements StateMachine {
   /** Returns the number of the first run. There is one for each question. */
   private long start(StartRun start, String requestedBy, long now, int format) {
     String key = scoped(requestedBy, start.getKey());
-    SequencedMap<String, Question> asked = Groups.asked(start, history);
+    SequencedMap<String, Question> asked = Groups.asked(start, history, format);
     Optional<RunRecord> earlier = history.runWithKey(key);
     if (earlier.isPresent()) {
       Groups.requireSame(asked.values(), history.group(earlier.get()));
@@ -471,7 +487,12 @@ public final class Ledger implements StateMachine {
     SnapshotRecord snapshot =
         snapshot(
             version == 0
-                ? newSnapshot("", now, deadline, null, question.getWithoutList())
+                ? newSnapshot(
+                    "",
+                    now,
+                    deadline,
+                    History.makesList(question) ? lastFeeds(format) : null,
+                    question.getWithoutList())
                 : version);
     long first = HistoryGaps.nextRun(history);
     long group = asked.size() > 1 ? first : 0;
@@ -479,7 +500,7 @@ public final class Ledger implements StateMachine {
         (name, each) -> {
           RunRecord.Builder fresh =
               RunRecord.newBuilder()
-                  .setKey(each.equals(question) ? key : key + "/" + name)
+                  .setKey(name.equals(asked.firstEntry().getKey()) ? key : key + "/" + name)
                   .setName(group == 0 ? "" : name)
                   .setRequestedBy(requestedBy)
                   .setRequestedAt(now)

@@ -18,7 +18,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -226,13 +229,39 @@ public final class Nightly {
       StandingQuestion rule, NightlySchedule old, History history, long now) {
     List<RunRecord> recent = new ArrayList<>();
     history.walkRuns(run -> run.getRequestedAt() > now - 2 * DAY.toMillis() && recent.add(run));
+    Map<Long, List<StandingQuestion>> nights = new LinkedHashMap<>();
+    recent.stream()
+        .filter(run -> run.getRequestedBy().equals(Ledger.SCHEDULE))
+        .forEach(
+            run ->
+                nights
+                    .computeIfAbsent(run.getQuestion().getSnapshot(), _ -> new ArrayList<>())
+                    .add(run.getStanding()));
+    return Stream.concat(Stream.of(old.getQuestionsList()), nights.values().stream())
+        .flatMap(night -> lastWindow(rule, night).stream())
+        .findFirst();
+  }
+
+  /** If the question is not there unchanged, the window that ends first skips no hour. */
+  private static Optional<TimeWindow> lastWindow(
+      StandingQuestion rule, List<StandingQuestion> night) {
     return windowOfLike(
-        rule,
-        Stream.concat(
-            old.getQuestionsList().stream(),
-            recent.stream()
-                .filter(run -> run.getRequestedBy().equals(Ledger.SCHEDULE))
-                .map(RunRecord::getStanding)));
+            rule, night.stream().filter(asked -> asked.getName().equals(rule.getName())))
+        .or(
+            () ->
+                night.stream()
+                    .filter(asked -> asked.hasWindow() && continues(rule, asked))
+                    .map(StandingQuestion::getWindow)
+                    .min(Comparator.comparingLong(TimeWindow::getUntil)));
+  }
+
+  /** Whether one rolling question goes on from another, whose name or length it has. */
+  static boolean continues(StandingQuestion rule, StandingQuestion earlier) {
+    Duration length = StandingQuestions.length(rule);
+    return StandingQuestions.rolls(rule)
+        && StandingQuestions.rolls(earlier)
+        && (length.equals(StandingQuestions.length(earlier))
+            || (length.toDays() > 0 && rule.getName().equals(earlier.getName())));
   }
 
   private static Optional<TimeWindow> windowOfLike(
@@ -245,7 +274,7 @@ public final class Nightly {
   }
 
   /** By the clock on the wall, and perhaps past midnight. */
-  private static Duration waitOf(NightlySchedule schedule) {
+  static Duration waitOf(NightlySchedule schedule) {
     if (schedule.getWaitUntil().isEmpty()) {
       return Duration.ZERO;
     }

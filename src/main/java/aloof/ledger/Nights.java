@@ -32,7 +32,15 @@ public final class Nights {
                         || (settings.hasSchedule() && makesUp(asked, first, mayShorten)))
             .findFirst();
     if (repeated.isPresent()) {
-      run.setNight(repeated.get().getNight()).setScheduledNight(true);
+      RunRecord first = repeated.get();
+      run.setNight(first.getNight()).setScheduledNight(true);
+      // The schedule may have changed since, and this is still that night's list.
+      if (format > 5
+          && !run.hasStanding()
+          && first.hasStanding()
+          && asked.getTop() == first.getQuestion().getTop()) {
+        run.setStanding(first.getStanding());
+      }
     } else if (!settings.hasSchedule()) {
       run.setNight(asked.getSnapshot());
     }

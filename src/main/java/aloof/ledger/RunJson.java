@@ -76,6 +76,9 @@ public final class RunJson {
           @Nullable String feedDay,
       @JsonPropertyDescription("The banks that had not called that day's feed complete in time.")
           @Nullable List<String> lateFeeds,
+      @JsonPropertyDescription(
+              "Present if the schedule has no list of the time from here up to since.")
+          @Nullable Instant unlistedSince,
       @JsonPropertyDescription("Any banks with under half the records of the list before.")
           @Nullable List<String> shrunkBanks,
       @JsonPropertyDescription(
@@ -214,6 +217,9 @@ public final class RunJson {
             : null,
         run.hasFeeds() ? run.getFeeds().getDay() : null,
         run.hasFeeds() ? run.getFeeds().getLateList() : null,
+        run.getTally().hasUnlistedSince()
+            ? Instant.ofEpochMilli(run.getTally().getUnlistedSince())
+            : null,
         ifAny(shrunk),
         ifAny(RunResult.surged(run)),
         run.getRequestedBy(),

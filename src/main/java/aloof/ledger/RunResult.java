@@ -93,6 +93,7 @@ public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
           .forEach(then -> bank.setRecordsBefore(then.getRecords()));
     }
     Surges.mark(compared, list, like.isPresent() ? before : List.of());
+    UnlistedHours.since(run, history).ifPresent(compared::setUnlistedSince);
     return compared.build();
   }
 

@@ -115,13 +115,22 @@ class MissingRecordsTest {
             zone,
             "--wait-until",
             "03:00",
+            "--method",
+            "classic",
             "--question",
             "recent:last=24h")
         .ok();
     JsonNode run = cluster.run("run", "--question", "recent", "--json").ok().json();
     cluster.run("schedule", "--off").ok();
+    assertEquals("classic", run.path("method").asString(), "another would make no night up");
     Instant until = Instant.parse(run.path("until").asString());
     assertEquals(LocalTime.MIDNIGHT, LocalTime.ofInstant(until, zone));
     assertEquals(until.minus(Duration.ofDays(1)).toString(), run.path("since").asString());
+  }
+
+  @Test
+  void aRetentionThatMayMeanMonthsIsRefused() {
+    String refusal = cluster.run("retention", "3m").exits(2).err();
+    assertTrue(refusal.contains("minutes or months"), refusal);
   }
 }

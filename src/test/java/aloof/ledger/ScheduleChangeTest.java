@@ -1,9 +1,5 @@
 package aloof.ledger;
 
-import aloof.proto.Feeds;
-import aloof.proto.Question;
-import aloof.proto.LedgerCommand;
-import com.google.common.collect.Lists;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,11 +9,15 @@ import aloof.coordinator.LeaderTerm;
 import aloof.model.Refusal;
 import aloof.model.TimeWindows;
 import aloof.proto.ChangeSettings;
+import aloof.proto.Feeds;
+import aloof.proto.LedgerCommand;
 import aloof.proto.NightlySchedule;
+import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
 import aloof.proto.StandingQuestion;
 import aloof.proto.StartRun;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -218,5 +218,26 @@ class ScheduleChangeTest {
     List<RunRecord> group = test.history.group(test.ledger.run(first));
     assertEquals(test.history.standing(), Lists.transform(group, RunRecord::getStanding));
     assertEquals(2, group.stream().map(RunRecord::getKey).distinct().count());
+  }
+
+  @Test
+  void aNightIsOwedUntilARunHasItsWindowAndItsOwnLists() {
+    var recent = named("recent").setLastMillis(86_400_000).setPerBank(1);
+    set(
+        "2027-03-01T12:00:00Z",
+        daily("22:00", "UTC").setProvisional(true).clearQuestions().addQuestions(recent));
+    Question failed = night().getQuestion();
+    var end = LedgerCommand.End.newBuilder().setRun(failed.getRun()).setStatus(Status.INCOMPLETE);
+    test.apply(LeaderTerm.command().setEnd(end.addWaitingFor("b")));
+    test.at("2027-03-02T02:00:00Z");
+
+    Question again = failed.toBuilder().clearSnapshot().build();
+    test.commit(test.start(Ledger.OPERATOR, again.toBuilder().clearPerBank()));
+    Question.Builder later = again.toBuilder();
+    later.getWindowBuilder().setSince(test.now - 86_400_000).setUntil(test.now);
+    test.commit(test.start("a", later));
+    assertEquals(List.of("b"), new FollowUps(test.ledger, test.now).away());
+    test.commit(test.start(Ledger.OPERATOR, again.toBuilder()));
+    assertEquals(List.of(), new FollowUps(test.ledger, test.now).away());
   }
 }

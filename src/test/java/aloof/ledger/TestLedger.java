@@ -137,9 +137,10 @@ public final class TestLedger {
   long commit(long run, double firstScore, List<String> certifiers) {
     Question question = ledger.run(run).getQuestion();
     pin(question.getSnapshot());
+    String first = Coverage.banks(ledger.run(run)).getFirst();
     List<Entry> list =
         IntStream.range(0, question.getTop())
-            .mapToObj(id -> new Entry("a", RecordId.of(id), firstScore - id))
+            .mapToObj(id -> new Entry(first, RecordId.of(id), firstScore - id))
             .toList();
     var commit = LedgerCommand.Commit.newBuilder().setRun(run).setList(Stored.pack(list));
     commit.setTally(ledger.run(run).getTally());

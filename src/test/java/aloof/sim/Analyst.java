@@ -20,8 +20,10 @@ import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.StandingQuestion;
 import aloof.sim.World.Site;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +58,9 @@ final class Analyst {
   /** By run, the banks that had agreed to fine windows before it. */
   private final Map<Long, Set<String>> agreedBefore = new HashMap<>();
 
+  /** Each bank, once for every entry that its log has ever had. */
+  private final Multiset<String> everLogged = HashMultiset.create();
+
   private final Set<Long> cancelled = new HashSet<>();
   private final Set<Long> retired = new HashSet<>();
 
@@ -81,12 +86,16 @@ final class Analyst {
 
   private void followRecoveries(Site site) {
     site.group.observe(
-        (machine, command, _) -> {
+        (machine, command, reply) -> {
           if (machine.equals(SimRaft.RESTORE)) {
             // The backup's policy replaces what was set on the emptied machines.
             site.loseOptIn();
           } else if (machine.equals("disclosures")) {
-            PolicyEdit edit = DisclosureCommand.parseFrom(command).getEdit();
+            DisclosureCommand parsed = DisclosureCommand.parseFrom(command);
+            if (!reply.isEmpty()) {
+              everLogged.add(site.name, parsed.getBatch().getIdsCount());
+            }
+            PolicyEdit edit = parsed.getEdit();
             site.recoveries += edit.getRecovery() ? 1 : 0;
             if (edit.getSet().hasMemberRuns() && !edit.getBy().equals(AUDITOR)) {
               sim.check(referee.books(site).rolledBack, "%s lost no policy: %s", site.name, edit);
@@ -511,29 +520,34 @@ final class Analyst {
       sim.mark("run stopped by an allowance");
       return world.sites.stream().anyMatch(site -> lacksAllowance(site, run));
     }
-    long cap = world.plan.cap().orElse(5000);
     return run.getReason().contains(" cap")
-        && (cap < RunResult.records(run)
-            || world.sites.stream().anyMatch(site -> referee.books(site).rolledBack)
-            || world.sites.stream().anyMatch(site -> logged(site, _ -> true) + longest(run) > cap));
+        && world.sites.stream().anyMatch(site -> lacksCap(site, run));
+  }
+
+  /** What a log has lost comes back as counts, in which a record may be more than once. */
+  private boolean lacksCap(Site site, RunRecord run) {
+    long used =
+        referee.books(site).losses > 0 ? everLogged.count(site.name) : logged(site, _ -> true);
+    return run.getReason().contains(site.name)
+        && used + needed(run) > world.plan.cap().orElse(5000);
   }
 
   private static int longest(RunRecord run) {
     return Math.max(run.getQuestion().getTop(), run.getQuestion().getPerBank());
   }
 
-  /** Only a forecast or the list's length may stop a run before the allowance is used up. */
-  private boolean lacksAllowance(Site site, RunRecord run) {
-    String reason = run.getReason();
-    long needed = 1;
-    if (reason.contains("can't settle")) {
-      needed = RunResult.records(run);
-    } else if (reason.contains("is beyond the")) {
-      needed = longest(run);
+  /** Only a forecast or the list's length may stop a run before a limit is used up. */
+  private static long needed(RunRecord run) {
+    if (run.getReason().contains("can't settle")) {
+      return RunResult.records(run);
     }
+    return run.getReason().contains("is beyond the") ? longest(run) : 1;
+  }
+
+  private boolean lacksAllowance(Site site, RunRecord run) {
     long used = logged(site, batch -> batch.getSource() == DisclosureBatch.Source.ALLOWANCE);
-    return reason.contains(site.name)
-        && (referee.books(site).rolledBack || used + needed > LimitWatch.ALLOWANCE);
+    return run.getReason().contains(site.name)
+        && (referee.books(site).rolledBack || used + needed(run) > LimitWatch.ALLOWANCE);
   }
 
   private long logged(Site site, Predicate<DisclosureBatch> counts) {

@@ -90,6 +90,7 @@ final class Auditors {
                 gateway.privacy().edit(edit.build(), Analyst.AUDITOR);
                 return true;
               } catch (Refusal _) {
+                site.grants -= edit.getGrant() ? 1 : 0;
                 return false; // A colleague came first.
               }
             })

@@ -1,6 +1,5 @@
 package aloof.sim;
 
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +15,7 @@ import aloof.sim.World.Site;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,10 +92,7 @@ class FinalListsTest {
           loader.bundleChance = 0;
           loader.store(
               loader.change(
-                  false,
-                  IntStream.range(200, 300)
-                      .mapToObj(id -> Line.row(id, 50))
-                      .toList()));
+                  false, IntStream.range(200, 300).mapToObj(id -> Line.row(id, 50)).toList()));
         });
     off.forEach(Host::kill);
     runMinutes(5);

@@ -26,7 +26,8 @@ import java.util.Set;
 /**
  * Holds what leaves one bank against its limits, through all its losses. It takes from the bank's
  * log only which account paid for a record. No trial lasts 12 hours, so the bank may open one
- * account, a spare one for the schedule, and one for each grant.
+ * account, a spare one for the schedule, and one for each grant. {@link CapCount} checks the sum
+ * without the bank's word.
  */
 final class LimitWatch {
   static final int ALLOWANCE = 2000;
@@ -38,6 +39,8 @@ final class LimitWatch {
 
   private final World world;
   private final Site site;
+  private final long cap;
+  private final CapCount count;
   private final Table<Long, RecordId, DisclosureBatch> logged = HashBasedTable.create();
   private final Map<Long, Long> atLedger = new HashMap<>();
   private final Set<RecordId> all = new HashSet<>();
@@ -51,11 +54,13 @@ final class LimitWatch {
   LimitWatch(World world, Site site) {
     this.world = world;
     this.site = site;
+    cap = world.plan.cap().orElse(Limits.defaultDisclosureCap(0));
+    count = new CapCount(world, site, cap);
     site.group.observe(
         (machine, command, reply) -> {
           if (machine.equals("disclosures") && !reply.isEmpty()) {
             DisclosureBatch batch = DisclosureCommand.parseFrom(command).getBatch();
-            batch.getIdsList().forEach(id -> logged.put(batch.getRun(), new RecordId(id), batch));
+            noteLogged(batch);
           }
         });
     world.ledger.observe(
@@ -66,7 +71,25 @@ final class LimitWatch {
         });
   }
 
+  private void noteLogged(DisclosureBatch batch) {
+    List<RecordId> ids = batch.getIdsList().stream().map(RecordId::new).toList();
+    ids.forEach(id -> logged.put(batch.getRun(), id, batch));
+    if (!ids.isEmpty()) {
+      RunRecord run =
+          site.gateways.values().stream()
+              .flatMap(gateway -> gateway.history().run(batch.getRun()).stream())
+              .findFirst()
+              .orElseThrow();
+      count.logged(run, isAgreed(run.getQuestion()), ids);
+    }
+  }
+
   private void applied(LedgerCommand command) {
+    if (command.getSettings().hasSchedule()) {
+      count.noteSchedule();
+    } else if (command.hasFire()) {
+      count.noteNight(command.getFire().getDueAt());
+    }
     scheduled |= command.hasFire();
     if (command.getRequestedBy().equals(site.name)) {
       command
@@ -78,7 +101,7 @@ final class LimitWatch {
 
   /** Returns how many distinct records have left in all. */
   int leave(RunRecord run, List<RecordId> ids) {
-    long cap = world.plan.cap().orElse(Limits.defaultDisclosureCap(0));
+    count.leave(run, ids);
     long number = run.getQuestion().getRun();
     byRun.putAll(number, ids);
     check(byRun.get(number).size() <= cap, "passed its cap in one run");
@@ -89,26 +112,26 @@ final class LimitWatch {
       DisclosureBatch batch = logged.get(number, id);
       boolean first = all.add(id);
       if (batch.getSource() == DisclosureBatch.Source.CAP) {
-        charge(batch.getAccount(), id, cap);
+        charge(batch.getAccount(), id);
         checkAccount(run, batch.getAccount());
       } else if (first) {
-        checkWithoutAccount(run.getQuestion(), id, cap);
+        checkWithoutAccount(run.getQuestion(), id);
       }
     }
     return all.size();
   }
 
-  private void charge(long account, RecordId id, long cap) {
+  private void charge(long account, RecordId id) {
     byAccount.put(account, id);
     check(byAccount.get(account).size() <= cap, "passed its cap in one account");
   }
 
   /** Another run may have paid for the record, and ended before it sent it. It still counts. */
-  private void checkWithoutAccount(Question question, RecordId id, long cap) {
+  private void checkWithoutAccount(Question question, RecordId id) {
     Collection<DisclosureBatch> batches = logged.column(id).values();
     Optional<DisclosureBatch> paid =
         batches.stream().filter(batch -> batch.getSource() == DisclosureBatch.Source.CAP).findAny();
-    paid.ifPresentOrElse(batch -> charge(batch.getAccount(), id, cap), () -> withoutAccount++);
+    paid.ifPresentOrElse(batch -> charge(batch.getAccount(), id), () -> withoutAccount++);
     check(
         (batches.size() == 1 ? all.size() : withoutAccount) <= cap,
         "passed its cap without a night's account");

@@ -48,7 +48,10 @@ class SharedCapTest {
     ConsortiumClient operator = line.world.operator(line.sim.process("operator"));
     var _ =
         operator.start(
-            "both", List.of(full, daily.build()), Question.getDefaultInstance(), Duration.ofHours(1));
+            "both",
+            List.of(full, daily.build()),
+            Question.getDefaultInstance(),
+            Duration.ofHours(1));
     line.sim.runFor(Duration.ofMinutes(1));
     assertEquals(
         List.of(Status.INCOMPLETE, Status.COMMITTED),

@@ -12,9 +12,11 @@ import aloof.proto.PolicyEdit;
 import aloof.proto.PolicyReport;
 import aloof.proto.PolicyRequest;
 import aloof.server.setup.ClusterFolder;
+import com.google.common.base.CaseFormat;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -140,6 +143,9 @@ public final class PolicyCommands {
       name = "policy",
       description = "Shows a bank's policy, or changes it with an auditor's key.")
   public static final class Rules extends Editing {
+    private static final Map<String, String> UNSET =
+        Map.of("cap", "default", "allowance", "the cap");
+
     @Option(
         names = "--cap",
         paramLabel = "RECORDS",
@@ -337,15 +343,15 @@ public final class PolicyCommands {
     }
 
     private static Map<String, String> settings(Policy policy) {
-      Map<String, String> settings = new LinkedHashMap<>();
-      settings.put("cap", Objects.toString(policy.cap(), "default"));
-      settings.put("allowance", Objects.toString(policy.allowance(), "the cap"));
-      settings.put("budget", Objects.toString(policy.budget(), "none"));
-      settings.put("points", Objects.toString(policy.points(), "none"));
-      settings.put("scores", "" + policy.scores());
-      settings.put("member-runs", policy.memberRuns());
-      settings.put("any-schema", "" + policy.anySchema());
-      settings.put(
+      SequencedMap<String, String> settings = new LinkedHashMap<>();
+      // From the policy's own fields, so that none can be left out.
+      Map<String, Object> set = RunJson.fields(policy);
+      for (RecordComponent field : Policy.class.getRecordComponents()) {
+        String name = CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_HYPHEN, field.getName());
+        settings.put(
+            name, Objects.toString(set.get(field.getName()), UNSET.getOrDefault(name, "none")));
+      }
+      settings.putLast(
           "agreed",
           policy.agreed().isEmpty()
               ? "none"

@@ -33,7 +33,7 @@ final class QuestionOptions {
   Duration deadline = Duration.ofHours(6);
 
   @Option(names = "--method", paramLabel = "NAME", description = "ladder (default) or classic.")
-  String method = "ladder";
+  @Nullable String method;
 
   @Option(names = "--cold", description = "Use no index and no hint from earlier work.")
   boolean cold;
@@ -55,6 +55,6 @@ final class QuestionOptions {
         .setPerBank(perBank == null ? 0 : Limits.perBank(perBank))
         .setCold(cold)
         .setBatch(batch == null ? 0 : batch)
-        .setMethod(Limits.method(method));
+        .setMethod(method == null ? Question.Method.LADDER : Limits.method(method));
   }
 }

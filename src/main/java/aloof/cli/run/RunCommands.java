@@ -153,7 +153,7 @@ public final class RunCommands {
           client.start(
               key == null ? client.newKey() : key,
               questions.stream().map(text -> named(text, known, now)).toList(),
-              question(),
+              byItsMethod(known),
               asked.deadline);
       if (!detach) {
         return RunPrinter.print(started.stream().map(run -> follow(client, run)).toList(), json);
@@ -168,6 +168,17 @@ public final class RunCommands {
         started.forEach(run -> System.out.println(run.getQuestion().getRun()));
       }
       return 0;
+    }
+
+    /** By another method than the schedule's, its question would belong to no night. */
+    private Question byItsMethod(ConsortiumOverview known) {
+      List<String> standing =
+          known.getStatus().getStandingList().stream().map(StandingQuestions::name).toList();
+      return asked.method == null && standing.containsAll(questions)
+          ? question().toBuilder()
+              .setMethod(known.getSettings().getSchedule().getQuestion().getMethod())
+              .build()
+          : question();
     }
 
     private StandingQuestion named(String text, ConsortiumOverview known, Instant now) {

@@ -6,6 +6,7 @@ import static aloof.cli.common.Text.time;
 import static java.util.Objects.requireNonNull;
 
 import aloof.cli.common.ExitCodes;
+import aloof.cli.common.Text;
 import aloof.ledger.GroupJson;
 import aloof.ledger.Groups;
 import aloof.ledger.RunJson;
@@ -169,6 +170,13 @@ final class RunPrinter {
           format(
               "Warning: the share of %s has jumped since the list before. Check its last loads.%n",
               bank));
+    }
+    if (run.getTally().hasUnlistedSince()) {
+      text.append(
+          format(
+              "Warning: the schedule has no list from %s to %s.%n",
+              Text.time(run.getTally().getUnlistedSince()),
+              Text.time(question.getWindow().getSince())));
     }
     if (run.getFeeds().getLateCount() > 0) {
       text.append(

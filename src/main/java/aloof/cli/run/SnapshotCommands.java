@@ -86,7 +86,7 @@ final class SnapshotCommands {
     @Parameters(
         arity = "0..1",
         paramLabel = "TIME",
-        converter = Span.class,
+        converter = Span.Age.class,
         description = "Such as 30d. Older snapshots are retired at once, for good.")
     @Nullable Duration time;
 

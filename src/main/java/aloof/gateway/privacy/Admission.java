@@ -70,9 +70,15 @@ public final class Admission {
 
   private Rule rule(RunRecord run, BankPolicy policy) {
     Rule rule = isMembers(run) ? forMember(run, policy) : Rule.ADMITTED;
-    return rule != Rule.ADMITTED || Policy.of(policy).fineWindows() || edges.allows(run)
-        ? rule
-        : Rule.FINE_WINDOW;
+    if (rule != Rule.ADMITTED || Policy.of(policy).fineWindows()) {
+      return rule;
+    }
+    if (!edges.allows(run)) {
+      return Rule.FINE_WINDOW;
+    }
+    return policy.getMemberRuns() != BankPolicy.MemberRuns.ANY && edges.cutsForMembers(run)
+        ? Rule.STANDING_ONLY
+        : Rule.ADMITTED;
   }
 
   private Rule forMember(RunRecord run, BankPolicy policy) {

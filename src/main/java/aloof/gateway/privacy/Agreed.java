@@ -14,9 +14,12 @@ import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A question that a bank has agreed to, so that its runs may draw on the cap. */
@@ -95,6 +98,33 @@ public record Agreed(
             question.getMethod() == Question.Method.CLASSIC ? "classic" : "ladder",
             question.getPerBank() == 0 ? null : question.getPerBank(),
             question.hasNeighborsBefore() ? Ints.saturatedCast(Math.max(0, lag)) : null));
+  }
+
+  /**
+   * What two policies both agree to: the narrower of each pair of like questions. None is in two
+   * pairs, since each gives one list a night.
+   */
+  static List<Agreed> byBoth(List<Agreed> own, List<Agreed> others) {
+    List<Agreed> unpaired = new ArrayList<>(others);
+    unpaired.removeIf(other -> own.stream().anyMatch(other::isSameQuestion));
+    Set<Agreed> both = new LinkedHashSet<>();
+    for (Agreed one : own) {
+      others.stream()
+          .filter(one::isSameQuestion)
+          .findFirst()
+          .or(() -> unpaired.stream().filter(o -> one.widens(o) || o.widens(one)).findFirst())
+          .ifPresent(
+              other -> {
+                unpaired.remove(other);
+                int length = Math.min(one.ownLength(), other.ownLength());
+                both.add((one.widens(other) ? other : one).withPerBank(length));
+              });
+    }
+    return List.copyOf(both);
+  }
+
+  private boolean widens(Agreed other) {
+    return covers(other.withPerBank(0));
   }
 
   /** Whether every list of the other is one of this, by whichever method. */

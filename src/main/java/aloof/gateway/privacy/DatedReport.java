@@ -31,15 +31,17 @@ final class DatedReport {
 
   private record Known(RunRecord run, Set<ByteString> identified) {}
 
+  private final Privacy privacy;
   private final String bank;
   private final DisclosureArchive archive;
   private final History history;
   private final Schema schema;
   private final Map<Long, Known> runs = new HashMap<>();
 
-  DatedReport(String bank, DisclosureArchive archive, History history, Schema schema) {
-    this.bank = bank;
-    this.archive = archive;
+  DatedReport(Privacy privacy, History history, Schema schema) {
+    this.privacy = privacy;
+    bank = privacy.lost().bank();
+    archive = privacy.archive();
     this.history = history;
     this.schema = schema;
   }
@@ -56,7 +58,7 @@ final class DatedReport {
           continue;
         }
         if (batch.getAt() >= TimeWindows.first(times) && batch.getIdsCount() > 0) {
-          if (history.isRunning(batch.getRun())) {
+          if (privacy.mayGoOn(batch)) {
             return report.setRunning(batch.getRun());
           }
           if (records >= PAGE) {

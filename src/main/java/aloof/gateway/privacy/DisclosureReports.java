@@ -101,9 +101,7 @@ public record DisclosureReports(
 
   /** The first page of what left in a period. */
   public DisclosureReport dated(DisclosureQuery.Period period) {
-    return new DatedReport(privacy.lost().bank(), privacy.archive(), history, schema())
-        .page(period, report())
-        .build();
+    return new DatedReport(privacy, history, schema()).page(period, report()).build();
   }
 
   /**

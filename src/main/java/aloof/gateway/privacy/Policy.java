@@ -311,16 +311,7 @@ public record Policy(
         set.setCap(least);
       }
     }
-    List<Agreed> byBoth =
-        agreed.stream()
-            .flatMap(
-                own ->
-                    other.agreed.stream()
-                        .filter(own::isSameQuestion)
-                        .map(
-                            theirs ->
-                                own.withPerBank(Math.min(own.ownLength(), theirs.ownLength()))))
-            .toList();
+    List<Agreed> byBoth = Agreed.byBoth(agreed, other.agreed);
     if (!byBoth.equals(agreed)) {
       set.setAgreed(Agreed.toMessage(byBoth));
     }

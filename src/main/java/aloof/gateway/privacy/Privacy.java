@@ -7,6 +7,7 @@ import aloof.model.Revisions;
 import aloof.model.Unavailable;
 import aloof.proto.BankPolicy;
 import aloof.proto.BankSpending;
+import aloof.proto.DisclosureBatch;
 import aloof.proto.PolicyChange;
 import aloof.proto.PolicyEdit;
 import aloof.proto.PolicyReport;
@@ -22,6 +23,9 @@ import java.util.OptionalLong;
 
 /** One member's parts of this package, wired together. Construct it before the log starts. */
 public final class Privacy {
+  /** How long past a run's time a bank that hears nothing takes it to be running. */
+  public static final Duration OVERDUE = Duration.ofMinutes(5);
+
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
@@ -39,6 +43,9 @@ public final class Privacy {
   private final RunLimits limits;
   private final Admission admission;
   private final DisclosureSearch search;
+
+  /** The history's revision when this member was last told that the bank has left. */
+  private volatile long leftAt;
 
   /**
    * @param trial whether the config lifts the default allowance to the cap
@@ -79,6 +86,25 @@ public final class Privacy {
 
   DisclosureArchive archive() {
     return disclosures.archive();
+  }
+
+  /** The bank was told that it has left the consortium, which has ended its runs. */
+  public void noteLeft() {
+    leftAt = history.revision();
+  }
+
+  /**
+   * Whether more may leave in a batch's run. A bank that is removed, or has no link, never hears of
+   * a run's end, but no run outlasts its time.
+   */
+  boolean mayGoOn(DisclosureBatch batch) {
+    long passed = disclosures.clock().now().getMillis() - Span.timeOf(batch) - OVERDUE.toMillis();
+    return history.isRunning(batch.getRun())
+        && history
+            .run(batch.getRun())
+            .filter(run -> run.getRevision() > leftAt)
+            .filter(run -> passed < run.getDeadline() - run.getRequestedAt())
+            .isPresent();
   }
 
   LostEntries lost() {

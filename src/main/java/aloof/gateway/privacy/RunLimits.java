@@ -382,6 +382,9 @@ public final class RunLimits implements DisclosureLog {
         .setPoints(charge.getPoints())
         .setAt(Math.max(spent.getAt(), charge.getAt()))
         .setInDay(inDay(time.getMillis()));
+    if (policy.get().budget() != null) {
+      spent.setInMonth(spending.inMonth(time.getMillis()).size());
+    }
     if (spent.getRecords() == 0 && charge.hasAccount()) {
       spent.setAccount(charge.getAccount());
     }

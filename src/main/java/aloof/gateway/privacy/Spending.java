@@ -101,6 +101,8 @@ final class Spending {
 
   static RunSpending plus(RunSpending earlier, RunSpending later) {
     return earlier.toBuilder()
+        // An earlier count of the month doesn't cover the later records.
+        .clearInMonth()
         .mergeFrom(later)
         .setRecords(earlier.getRecords() + later.getRecords())
         .setNewRecords(earlier.getNewRecords() + later.getNewRecords())
@@ -154,7 +156,10 @@ final class Spending {
     if (month == null) {
       month = new RecordCount(Span.MONTH, firstBatch(within), _ -> Share.ALL);
     }
-    return new Used(month.advance(archive, now), lost(within, RunSpending::getRecords).sum());
+    return new Used(
+        month.advance(archive, now),
+        lostDistinct(within.and(RunSpending::hasInMonth), RunSpending::getInMonth)
+            + lost(within.and(run -> !run.hasInMonth()), RunSpending::getRecords).sum());
   }
 
   /** By all runs, but by the schedule's other nights only since a time. */

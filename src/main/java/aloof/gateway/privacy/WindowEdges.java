@@ -65,10 +65,22 @@ final class WindowEdges {
     return newEdges(run).isEmpty();
   }
 
+  /** Whether an allowed run needs an edge that only members have cut. */
+  boolean cutsForMembers(RunRecord run) {
+    return edges(run).anyMatch(at -> byMembers.contains(at) && isUncut(at));
+  }
+
+  /** Before a schedule's first night, a member may be the first to ask its window. */
+  private static boolean isSchedules(RunRecord run) {
+    return run.getRequestedBy().equals(Ledger.SCHEDULE)
+        || (run.getRoutine()
+            && run.getStanding().getWindow().equals(run.getQuestion().getWindow()));
+  }
+
   /** Takes in all of a run's edges, or none. */
   private void add(RunRecord run) {
     lastRun = Math.max(lastRun, run.getQuestion().getRun());
-    boolean scheduled = run.getRequestedBy().equals(Ledger.SCHEDULE);
+    boolean scheduled = isSchedules(run);
     if (!scheduled && !isWholeDays(run.getQuestion().getWindow())) {
       return;
     }
@@ -82,15 +94,20 @@ final class WindowEdges {
   }
 
   private List<Long> newEdges(RunRecord run) {
+    return edges(run).filter(at -> isUncut(at) && !edgesOf(run).contains(at)).toList();
+  }
+
+  private static Stream<Long> edges(RunRecord run) {
     TimeWindow window = run.getQuestion().getWindow();
-    return Stream.of(window.getSince(), window.getUntil(), run.getQuestion().getNeighborsBefore())
-        .filter(at -> at % DAY_MILLIS != 0 && !byOperator.contains(at) && !bySchedule.contains(at))
-        .filter(at -> !edgesOf(run).contains(at))
-        .toList();
+    return Stream.of(window.getSince(), window.getUntil(), run.getQuestion().getNeighborsBefore());
+  }
+
+  private boolean isUncut(long at) {
+    return at % DAY_MILLIS != 0 && !byOperator.contains(at) && !bySchedule.contains(at);
   }
 
   private NavigableSet<Long> edgesOf(RunRecord run) {
-    if (run.getRequestedBy().equals(Ledger.SCHEDULE)) {
+    if (isSchedules(run)) {
       return bySchedule;
     }
     return Admission.isMembers(run) ? byMembers : byOperator;

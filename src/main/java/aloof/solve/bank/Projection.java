@@ -64,7 +64,7 @@ final class Projection {
         nearer.add(square);
       }
       // A record that was itself disclosed is paid for from the budget.
-      if (judged.isNeighbor(place) || square > 0) {
+      if (!judged.isOwn(place) || square > 0) {
         triangles.add(judged.triangle(place, record.point(), square));
       }
     }
@@ -128,7 +128,7 @@ final class Projection {
    */
   private static double windowsPerRecord(JudgedCandidates judged, int from, int end, int others) {
     long own = judged.own();
-    long ownRecent = IntStream.range(from, end).filter(place -> !judged.isNeighbor(place)).count();
+    long ownRecent = IntStream.range(from, end).filter(judged::isOwn).count();
     if (others <= 0 || ownRecent == 0 || end - from - ownRecent < FEW) {
       return Double.POSITIVE_INFINITY;
     }

@@ -3,16 +3,29 @@ package aloof.solve.consortium;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.solve.plan.Planner;
+import aloof.solve.proof.Reuse;
 import aloof.task.Scheduler;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Solves the runs that were asked together, at the same time. A lone run is a group of one. */
+/**
+ * Solves the runs that were asked together. A lone run is a group of one.
+ *
+ * <p>They draw on one cap, and what each needs shows only as it goes. Side by side, all could end
+ * at a cap that has room for some. So they take turns.
+ */
 public final class RunGroup {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
   private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** One that can go on tomorrow gives way to one that can't, and a longer list to a shorter. */
+  private static final Comparator<Question> TURNS =
+      Comparator.<Question, Boolean>comparing(Reuse::goesOn)
+          .thenComparingInt(question -> question.getTop() + question.getPerBank());
 
   /** All have the same snapshot, banks and method. Any may be stopped while the others go on. */
   public record Member(Question question, Banks banks, RunKeeper keeper) {}
@@ -30,13 +43,25 @@ public final class RunGroup {
 
   /** Each member's outcome, in their order. One's refusal or failure is its own. */
   public List<CompletableFuture<Outcome>> start() {
-    return members.stream()
-        .map(member -> scheduler.fork("solve run " + member.question.getRun(), () -> solve(member)))
-        .toList();
+    var outcomes = new IdentityHashMap<Member, CompletableFuture<Outcome>>();
+    CompletableFuture<?> before = CompletableFuture.completedFuture(null);
+    for (Member member :
+        members.stream().sorted(Comparator.comparing(Member::question, TURNS)).toList()) {
+      CompletableFuture<?> turn = before;
+      CompletableFuture<Outcome> outcome =
+          scheduler.fork("solve run " + member.question.getRun(), () -> solve(member, turn));
+      outcomes.put(member, outcome);
+      before = CompletableFuture.allOf(turn, outcome);
+    }
+    return members.stream().map(outcomes::get).toList();
   }
 
-  private Outcome solve(Member member) {
+  private Outcome solve(Member member, CompletableFuture<?> turn) {
     while (!member.keeper.stopped()) {
+      if (!turn.isDone()) {
+        scheduler.await(turn, RETRY);
+        continue;
+      }
       try {
         return new RunSolver(
                 member.question, member.banks, member.keeper, planners.get(), scheduler)

@@ -91,7 +91,8 @@ public final class JudgedCandidates {
       boolean again = judged.get(verdict.place());
       judged.set(verdict.place());
       own += candidate.own() && !again ? 1 : 0;
-      if (!neighborhood.passesVerdictsOn()
+      // The forecast also counts verdicts that help no other record.
+      if ((apart && !neighborhood.passesVerdictsOn())
           || candidate.isDropped()
           || (again && (candidate.group() || !apart))) {
         continue;
@@ -178,6 +179,10 @@ public final class JudgedCandidates {
     return log.bound(places.get(verdict));
   }
 
+  public boolean isOwn(int verdict) {
+    return log.get(places.get(verdict)).own();
+  }
+
   public boolean isNeighbor(int verdict) {
     return neighbors.get(verdict);
   }
@@ -186,7 +191,9 @@ public final class JudgedCandidates {
    * The triangle bound that a verdict gives a point at this squared distance from its candidate.
    */
   public double triangle(int verdict, double[] point, double square) {
-    return Triangle.bound(point, points.point(verdict), square, bound(verdict), k);
+    return neighborhood.passesVerdictsOn()
+        ? Triangle.bound(point, points.point(verdict), square, bound(verdict), k)
+        : Double.POSITIVE_INFINITY;
   }
 
   /**
@@ -195,7 +202,7 @@ public final class JudgedCandidates {
   public void meet(List<OpenRecord> records, double floor) {
     List<OpenRecord> behind =
         records.stream()
-            .filter(record -> record.seen < size())
+            .filter(record -> neighborhood.passesVerdictsOn() && record.seen < size())
             .sorted(Comparator.comparingInt(record -> record.seen))
             .toList();
     List<List<OpenRecord>> parts = Lists.partition(behind, BATCH);

@@ -118,6 +118,15 @@ class DisclosuresTest {
   }
 
   @Test
+  void aReportGoesPastARunWhoseTimeIsOverThoughNobodyHasSaidSo() {
+    bank.record(bank.run("operator"), 1);
+    bank.pass(TestBank.DEADLINE);
+    assertEquals("1", page(null, null, "").running());
+    bank.pass(Duration.ofMinutes(6));
+    assertEquals(1, page(null, null, "").disclosures().size());
+  }
+
+  @Test
   void aCursorIntoALostLogIsRefused() {
     ByteString backup = bank.machine.save();
     bank.record(bank.run("operator"), 1);

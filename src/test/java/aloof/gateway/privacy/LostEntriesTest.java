@@ -14,6 +14,7 @@ import aloof.proto.Question;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,5 +179,25 @@ class LostEntriesTest {
     assertThrows(Unavailable.class, () -> limits.beforeSending(run, reply, away));
     limits.beforeSending(run, reply, spent -> assertEquals(2, spent.getRuns(0).getRecords()));
     limits.beforeSending(run, reply, away);
+  }
+
+  @Test
+  void lostNightsThatRepeatedEachOtherCountOnceAgainstTheBudget() {
+    bank.set("{'budget': 100}");
+    for (int night = 0; night < 5; night++) {
+      assertEquals(40, bank.record(bank.run("operator"), LongStream.range(0, 40).toArray()));
+      bank.pass(Duration.ofDays(2));
+    }
+    bank.putBack(backup);
+    assertEquals(60, room());
+  }
+
+  @Test
+  void aLostChangeOfAnAgreedQuestionLeavesTheNarrowerOfTheTwo() {
+    List<Agreed> usual = Policy.of(bank.privacy.report().getPolicy()).agreed();
+    bank.set(
+        "{'withdraw': [{'top': 1000, 'neighbors': 50}], 'agree': [{'top': 2000, 'neighbors': 50}]}");
+    bank.putBack(backup);
+    assertEquals(usual, Policy.of(bank.privacy.report().getPolicy()).agreed());
   }
 }

@@ -42,6 +42,8 @@ final class TestBank implements ReplicatedLog, Scheduler {
   /** Enough records for the default cap to be 100,000. */
   static final long RECORDS = 1_000_000;
 
+  static final Duration DEADLINE = Duration.ofDays(2);
+
   final History history = new History(new MemoryFiles());
   final List<ByteString> commands = new ArrayList<>();
   final Path folder;
@@ -160,6 +162,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
             .setQuestion(question.clone().setRun(id).setSnapshot(snapshot))
             .setOwnSnapshot(cuts)
             .setRequestedBy(askedBy)
+            .setDeadline(now.plus(ledgerError).plus(DEADLINE).toEpochMilli())
             .setRequestedAt(now.plus(ledgerError).toEpochMilli());
     if (askedBy.equals(Ledger.SCHEDULE)) {
       // The schedule starts a night's runs at one instant.

@@ -1,15 +1,15 @@
 package aloof.gateway.privacy;
 
-import aloof.proto.RunRecord;
-import aloof.ledger.StandingQuestions;
 import static aloof.gateway.privacy.TestBank.full;
 import static aloof.gateway.privacy.TestBank.window;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ledger.StandingQuestions;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
+import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;

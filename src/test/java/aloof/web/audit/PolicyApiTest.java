@@ -187,6 +187,12 @@ class PolicyApiTest {
             .ok()
             .out()
             .contains("ann (key): cap default -> 4000, budget none -> 9000"));
+
+    String shown = with(ann, "policy", "--fine-windows", true, "--spare-night", false).ok().out();
+    assertTrue(shown.matches("(?s).*spare-night +false.*fine-windows +true.*"), shown);
+    String log = with(ann, "policy", "--changes").ok().out();
+    assertTrue(log.contains("spare-night true -> false, fine-windows false -> true"), log);
+    with(ann, "policy", "--reset", "fine-windows,spare-night").ok();
   }
 
   private static Map<String, Object> order(String... roles) {

@@ -236,11 +236,10 @@ class SchedulePageTest {
 
   @Test
   @Order(3)
-  void banksJoinARollingWindowAsItMovesButNoneOfThePast() {
-    JsonNode moved = ask(Instant.now().truncatedTo(ChronoUnit.SECONDS), Duration.ofHours(24));
-    assertEquals(
-        List.of("committed", "recent"),
-        List.of(moved.path("status").asString(), moved.path("question").asString()));
+  void banksJoinNoRollingWindowAtAMembersOwnEdgeOrOfThePast() {
+    // An odd millisecond is never midnight, nor the schedule's time.
+    Instant edge = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusMillis(1);
+    assertEquals("refused", ask(edge, Duration.ofHours(24)).path("status").asString());
     assertEquals(
         "refused",
         ask(due.minusDays(3).toInstant(), Duration.ofHours(24)).path("status").asString());

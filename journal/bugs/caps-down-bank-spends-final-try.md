@@ -1,0 +1,15 @@
+# A bank that is linked but down spends the final try
+
+**Found by** the tester of limits, a model.
+
+**Showed as** final runs that began together with the provisional ones, waited for the same bank, and were never tried again.
+
+**Cause.** A link stood in for a bank that can answer, and the one try had only the night's deadline.
+
+**Fix.** While a final list waits for a bank, the leader asks it every five seconds whether it can work, by the test that `aloof status` uses. The final runs have until the next night, so they outlast a second outage. They are tried up to three times, since a bank that loses data ends them at once.
+
+**Test.** `FinalListsTest.aBankWhoseGatewaysAloneRunIsNotBack` and `theyOutlastASecondOutage` failed first. No test has a second try.
+
+**Weighed on paper.** The long deadline alone would pin the snapshot before the bank could load its feed. Retries alone would cut a snapshot every deadline, which may be a second.
+
+**Cost.** One field each way on the link, and a small entry in the awaited bank's log for each question.
