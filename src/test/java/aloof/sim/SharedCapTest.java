@@ -1,5 +1,8 @@
 package aloof.sim;
 
+import java.util.function.Function;
+import aloof.gateway.Gateway;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.gateway.ConsortiumClient;
@@ -30,17 +33,12 @@ class SharedCapTest {
             .toList();
     line.perform(() -> line.loader().store(line.loader().change(false, rows)));
     var cap = PolicyEdit.newBuilder().setKey(1).setSet(BankPolicy.newBuilder().setCap(22)).build();
-    line.perform(
-        () ->
-            line.trial
-                .analyst
-                .atAGateway(
-                    line.bank(),
-                    gateway -> {
-                      gateway.privacy().edit(cap, Analyst.AUDITOR);
-                      return true;
-                    })
-                .orElseThrow());
+    Function<Gateway, Boolean> edit =
+        gateway -> {
+          gateway.privacy().edit(cap, Analyst.AUDITOR);
+          return true;
+        };
+    assertTrue(line.obtain(() -> line.trial.analyst.atAGateway(line.bank(), edit)).isPresent());
 
     var full = StandingQuestion.newBuilder().setName("full").setTop(18).setNeighbors(50).build();
     var daily = full.toBuilder().setName("day").setTop(20);
