@@ -1,11 +1,10 @@
 package aloof.sim;
 
-import java.util.function.Function;
-import aloof.gateway.Gateway;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.gateway.ConsortiumClient;
+import aloof.gateway.Gateway;
 import aloof.proto.BankPolicy;
 import aloof.proto.PolicyEdit;
 import aloof.proto.Question;
@@ -16,6 +15,7 @@ import aloof.sim.Change.Row;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
