@@ -83,6 +83,7 @@ class ApiTest {
           Map.entry("GET /v1/verdicts/record", "analyst"),
           Map.entry("GET /v1/results/{run}/next", "analyst"),
           Map.entry("GET /v1/results/{run}/outcomes", "analyst"),
+          Map.entry("GET /v1/listing", "analyst"),
           Map.entry("PUT /v1/presence", "analyst"),
           Map.entry("POST /v1/logout", ALL),
           Map.entry("GET /v1/sessions", "operator auditor"),
@@ -422,6 +423,10 @@ class ApiTest {
             .at("/row/id")
             .asString());
     assertFalse(admin.get(path + "/next" + Http.id(ids.getLast())).ok().has("row"));
+
+    assertEquals(
+        secondRun, admin.get("/v1/listing" + Http.id(AWKWARD)).ok().path("run").asString());
+    assertFalse(admin.get("/v1/listing?id=unknown").ok().has("run"));
 
     JsonNode outcomes = admin.get(path + "/outcomes").ok();
     assertEquals(List.of(secondRun, firstRun), values(outcomes.path("nights"), "run"));
