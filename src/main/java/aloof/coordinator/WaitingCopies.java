@@ -29,7 +29,7 @@ final class WaitingCopies {
   private static final Duration STILL_WAITING = Duration.ofSeconds(10);
 
   /** For a copy's machines to report their pieces, after a start or a restore. */
-  private static final Duration REPORT_WAIT = Duration.ofSeconds(10);
+  private static final Duration REPORT_WAIT = Duration.ofSeconds(8);
 
   private final String bank;
   private final LeaderTerm lead;

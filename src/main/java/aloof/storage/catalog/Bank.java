@@ -55,6 +55,9 @@ public final class Bank implements Machines {
   private volatile boolean opened;
   private volatile boolean startNoted;
 
+  /** As at the first call of {@link #lacksPieces} in its history. Guarded by this. */
+  private CatalogHead firstAsked = CatalogHead.getDefaultInstance();
+
   public Bank(
       BankConfig config,
       Catalog catalog,
@@ -156,9 +159,21 @@ public final class Bank implements Machines {
             piece -> piece.getPosition() <= position && !piece.getHistory() && !piece.getStamps());
   }
 
-  /** Whether some listed piece is on no machine that is up and has reported. */
-  public boolean lacksPieces() {
-    var count = new CopyCount(placement(), health().getMachinesList(), MachineHealth::getUp);
+  /**
+   * Whether some listed piece is on no machine that is up. For a member that has caught up. A
+   * report from before that may be about a part of the log, and says nothing of the later pieces.
+   */
+  public synchronized boolean lacksPieces() {
+    CatalogHead head = catalog.head();
+    if (firstAsked.getRevision() == 0 || firstAsked.getHistory() != head.getHistory()) {
+      firstAsked = head;
+    }
+    var count =
+        new CopyCount(
+            placement(),
+            health().getMachinesList(),
+            machine ->
+                machine.getUp() && machine.getReport().getRevision() >= firstAsked.getRevision());
     return catalog.partitions().stream()
         .anyMatch(list -> list.getPiecesCount() > 0 && count.of(list).running() == 0);
   }
