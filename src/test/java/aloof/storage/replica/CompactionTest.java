@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -160,6 +161,24 @@ class CompactionTest {
     bank.endUndoAndCompact();
     assertTrue(bank.diskBytes() < before / 10);
     bank.assertHolds(rows.tailMap(bank.id(11_000)));
+  }
+
+  @Test
+  void aFullBankWithoutASpentPieceErasesAndFreesPieceByPiece() {
+    SimBank bank = bank(1, 3, Schema.numbered(40, false));
+    NavigableMap<RecordId, Row> rows = bank.rows(0, 12_000, 0.1);
+    rows.putAll(bank.rows(7, 8, SECRET));
+    rows.replaceAll((id, row) -> new Row(row.values(), id.asLong()));
+    bank.load(rows);
+    bank.client.compact();
+    long before = bank.diskBytes();
+    bank.disks.values().forEach(disk -> disk.capacity(before / 3 + (63 << 20)));
+    bank.sim.runFor(Duration.ofSeconds(5));
+    bank.client.expire(Instant.ofEpochMilli(9000));
+    assertDoesNotThrow(bank::endUndoAndCompact);
+    assertFalse(secretOnDisk(bank));
+    assertTrue(bank.diskBytes() < before / 3);
+    bank.assertHolds(rows.tailMap(bank.id(9000)));
   }
 
   @Test
