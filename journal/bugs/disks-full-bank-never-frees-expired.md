@@ -10,6 +10,6 @@
 
 **Test.** `CompactionTest.aFullBankFreesItsExpiredPiecesAndThenHasRoomToRewriteOthers`.
 
-**What stays.** A rewrite still leaves the 64 MiB of the Raft log alone. So a full bank in which no whole piece is spent needs room for one job from elsewhere.
+A full bank in which no whole piece is spent [was mended later](full-bank-without-a-spent-piece.md).
 
 **Cost.** Two more entries in the catalog where a compaction both deletes and rewrites.

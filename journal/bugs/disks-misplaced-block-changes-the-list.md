@@ -18,4 +18,6 @@
 
 **What stays.** Pieces that 0.5.0 wrote keep their weak checks until a compaction rewrites them. Rewriting all at the upgrade would copy one holder's unseen damage over the two sound copies. The changelog says how to compare the copies. Format 1 has a checksum of the whole body.
 
+A rewrite would be safe only after the three copies were compared at one state of erasure, with a majority to mend the odd one. It would also give every row a new piece, which must all be indexed anew and backed up again. That was not built.
+
 **Cost.** A loader makes one more pass over each piece's checks, and a read one more xor. Neither was measured.

@@ -1,17 +1,17 @@
-# A move to fewer hosts drops records
+# A move to fewer hosts dropped records
 
-Open, and without a test. The tester of the operator's tools, a model, showed it at 9b6bd42f.
+**Found by** the tester of the operator's tools, a model.
 
-Kind: loss (acknowledged records are on no machine of the live copy, and the whole copy is shut out for good). Plain use: the runbook as written, and no fault. No wrong list commits, and the files survive while the old disks do.
+**How it showed.** A bank of eight was relocated to three hosts, as the runbook allowed. The take-over printed `linked` and shut the old copy out, though 6 of 80 partitions had no copy. Every run was incomplete.
 
-Steps: load 30,000 records into a bank of eight. Stop it, `relocate` to three hosts with name=, start them with their data folders, `banks --take-over north`, and retire the other five.
+**Cause.** The take-over compared only receipts, which are in the catalog. Nothing asked whether the pieces had come along.
 
-Expected: `relocate` or the take-over refuses, since the machines that are left out hold all three copies of some partitions.
+**Fix.** A copy that waits also says whether its catalog lists a piece that none of its running machines has. Its take-over is then refused, also with `--give-up`, since such a bank can't commit a list. In the copy's first seconds the command waits, as its machines have yet to report.
 
-Got: `relocate` gives no warning, and the take-over prints `linked` without --give-up. Each --retire ends with "The copying goes on". 6 of 80 partitions have no copy, the bank is DOWN, and every run is incomplete.
+`relocate` can't decide this. The bank is stopped, a load may have only two copies, and the new hosts may be meant for a restore.
 
-By the placement, leaving out three machines can be enough.
+**What failed.** The first version counted every report. In its first second a node can report on a log that its member has only partly replayed, and so lack nothing. The test caught that once other changes had moved its timing. Now only reports count that have reached the revision at which the copy was first asked.
 
-Cause: server/setup/Relocation.java:105, :118 asks only that one Raft member stays. The take-over compares receipts in the catalog (gateway/Reporter.java:102), and never looks at whether the pieces came along.
+**Test.** `sim/TakeOverTest.aCopyWhoseRecordsStayedOnOtherMachinesDoesNotTakeOver`.
 
-Showed: 2 of 2 tries. The control is right.
+**Cost.** One more bit leaves a bank. A take-over can take one more dial, three seconds.

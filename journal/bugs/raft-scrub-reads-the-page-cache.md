@@ -1,9 +1,13 @@
-# The scrub of a Raft folder reads the page cache
+# The scrub of a Raft folder read the page cache
 
-Open. The tester of disks, a model, found it by reading. It was not run.
+**Found by** the tester of disks, a model, by reading. It was never shown on a device.
 
-**Steps.** Damage a sector of a member's log or snapshot on the device while the file is cached. Do the same on the other members, with any time in between, and then reboot all.
+**How it would show.** A sector of a log or snapshot goes bad while the file is cached, on one member after another. A reboot of all then finds no sound copy.
 
-**Cause.** `LogFolder.isSound`, `SnapshotFiles.isSound` and `BulkStore.scrub` read through the cache, so the damage shows only once the pages have left it.
+**Cause.** Segments, snapshots and bulk files were all checked through the cache.
 
-**Planned fix.** Read snapshots and bulk files with `DeviceReads`. Ratis opens the segments itself, so compare each one's committed bytes on the device with the cached ones. The open segment changes meanwhile, and a false alarm restarts the member's log, so this needs a test under load.
+**Fix.** `DeviceCheck` compares the device's bytes with the cached ones, which it reads before and after. Bytes that change meanwhile are passed over, so the open segment needs no pause. A file that is sound only in the cache is written again from it: a bulk file at once, and the others when the member reopens its log. Setting such a segment aside would cost a group of one its entries.
+
+**Tests.** `LogFolderTest`, with a simulated bad sector under a segment and a snapshot. No test covers the call for bulk files.
+
+**Cost.** Each scrub and each start reads these files three more times, once from the device. That was not measured.

@@ -1,0 +1,17 @@
+# A stamp kept an erased id
+
+**Found by** a tester, a model, that followed up others' leads.
+
+**How it showed.** With `--watermark id`, a piece of stamps had an erased record's own id as its version, for good and also under pseudonyms.
+
+**Cause.** A stamp hides its id behind a digest, and kept its version as it came.
+
+**Fix.** If the column of versions is the id's, in a feed or a file, all rows of an id have one version. The stamp then holds a marker, which counts as equal to the offered version. The script would also accept a refusal, but that stops every feed of a table that only grows.
+
+The marker is not the lowest version. A source that later offered the id under another column's name would then revive each erased record.
+
+**Test.** `IdAsVersionTest`.
+
+**What stays.** Stamps of earlier releases, and a version that is a copy of the id under another name. A feed's note still has some of its watermarks: see [feed-note-keeps-watermarks](feed-note-keeps-watermarks.md).
+
+**Cost.** If such a feed changes to a true counter, each row that is first seen under it counts as of the same version. So a change by hand stands one change longer.
