@@ -41,7 +41,7 @@ public final class Uploader {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
   /** No room for enough copies. Waiting won't help, and the load's pieces should go. */
-  static final class DisksFull extends Unavailable {
+  public static final class DisksFull extends Unavailable {
     DisksFull(SortedSet<String> machines) {
       super(
           "Nothing was stored: the disk is full or failing on "
@@ -68,6 +68,7 @@ public final class Uploader {
   private final Supplier<Target> target;
   private final RelayChooser chooser = new RelayChooser();
   private volatile boolean resumed;
+  private volatile boolean frees;
 
   /**
    * @param resumed whether machines may have the pieces already, and so are asked first
@@ -87,6 +88,11 @@ public final class Uploader {
 
   public long ticket() {
     return ticket;
+  }
+
+  /** Says that the pieces replace a larger one, so that full disks take them too. */
+  public void freeing() {
+    frees = true;
   }
 
   void expectNothingStored() {
@@ -215,7 +221,7 @@ public final class Uploader {
   }
 
   private PutReply send(String address, Delivery delivery) {
-    var put = PutRequest.newBuilder();
+    var put = PutRequest.newBuilder().setFrees(frees);
     delivery.uploads().forEach(upload -> put.addFiles(upload.file()));
     delivery
         .relays()

@@ -41,6 +41,9 @@ public final class PieceStore {
   /** Left free for the Raft log and the process's own logs. */
   private static final long RESERVE_BYTES = 64 << 20;
 
+  /** Of that, what pieces may borrow until the larger ones that they replace are deleted. */
+  private static final long LENT_BYTES = 2L * PieceBuilder.MAX_BYTES;
+
   private static final String UNFINISHED = ".tmp";
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
@@ -183,6 +186,11 @@ public final class PieceStore {
 
   /** Verifies the pieces, and returns once they are all durable, without their erased rows. */
   public void put(List<PieceFile> pieces) throws IOException {
+    put(pieces, false);
+  }
+
+  /** The same, where {@code frees} says that they replace a larger piece. */
+  public void put(List<PieceFile> pieces, boolean frees) throws IOException {
     List<PieceName> names = pieces.stream().map(piece -> PieceName.of(piece.getRef())).toList();
     synchronized (this) {
       if (!Collections.disjoint(wiping, names)) {
@@ -191,7 +199,7 @@ public final class PieceStore {
       arriving.addAll(names);
     }
     try {
-      put(pieces, names);
+      put(pieces, names, RESERVE_BYTES - (frees ? LENT_BYTES : 0));
     } finally {
       synchronized (this) {
         names.forEach(arriving::remove);
@@ -199,12 +207,12 @@ public final class PieceStore {
     }
   }
 
-  private void put(List<PieceFile> pieces, List<PieceName> names) throws IOException {
+  private void put(List<PieceFile> pieces, List<PieceName> names, long reserve) throws IOException {
     long bytes = pieces.stream().mapToLong(piece -> piece.getBytes().size()).sum();
     List<String> drafts = names.stream().map(_ -> writes.incrementAndGet() + UNFINISHED).toList();
     int renames = 0;
     try {
-      writeDrafts(pieces, drafts, bytes);
+      writeDrafts(pieces, drafts, bytes, reserve);
       // Syncing after all the writes lets the file system cover them with one journal commit.
       for (String draft : drafts) {
         disk.sync(draft);
@@ -237,11 +245,11 @@ public final class PieceStore {
     changes++;
   }
 
-  private void writeDrafts(List<PieceFile> pieces, List<String> drafts, long bytes)
+  private void writeDrafts(List<PieceFile> pieces, List<String> drafts, long bytes, long reserve)
       throws IOException {
     long arriving = arrivingBytes.addAndGet(bytes);
     try {
-      if (disk.freeBytes() - arriving < RESERVE_BYTES) {
+      if (disk.freeBytes() - arriving < reserve) {
         throw new IOException("The disk is full.");
       }
       for (int i = 0; i < pieces.size(); i++) {

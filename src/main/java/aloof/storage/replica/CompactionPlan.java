@@ -243,16 +243,33 @@ final class CompactionPlan {
    * @param spread whether to take over the slices. Those of a job are then the partition's oldest
    */
   Optional<Work> nextJob(boolean thorough, boolean spread) {
-    Collection<List<Input>> stripes =
-        inputs.stream()
-            .filter(input -> spread || !input.listed().slice())
-            .collect(Collectors.groupingBy(Input::stripe, TreeMap::new, Collectors.toList()))
-            .values();
+    Collection<List<Input>> stripes = stripes(spread);
     return Stream.concat(
             stripes.stream().map(CompactionPlan::dropSpent),
             stripes.stream().map(stripe -> choose(stripe, thorough)))
         .filter(job -> job.touches(Long.MAX_VALUE))
         .findFirst();
+  }
+
+  /**
+   * For full disks: a stripe's erasures in place, and the rewrite of at most one piece that has
+   * waste. Each such job leaves less waste.
+   */
+  Optional<Work> nextSmallJob() {
+    return stripes(false).stream()
+        .map(stripe -> stripe.stream().filter(input -> input.waste() > 0).toList())
+        .filter(wasteful -> !wasteful.isEmpty())
+        .map(wasteful -> choose(wasteful, true))
+        .map(job -> new Work(job.stripe(), job.inputs().stream().limit(1).toList(), job.erasures()))
+        .filter(job -> job.touches(Long.MAX_VALUE))
+        .findFirst();
+  }
+
+  private Collection<List<Input>> stripes(boolean withSlices) {
+    return inputs.stream()
+        .filter(input -> withSlices || !input.listed().slice())
+        .collect(Collectors.groupingBy(Input::stripe, TreeMap::new, Collectors.toList()))
+        .values();
   }
 
   private static Work dropSpent(List<Input> stripe) {

@@ -239,13 +239,40 @@ public final class Compactor {
             .toList());
   }
 
+  /** Where the disks are too full for the jobs, it takes their partitions' waste out in steps. */
+  private List<Job> rewrite(List<Job> jobs) {
+    try {
+      rewrite(jobs, false);
+    } catch (Uploader.DisksFull e) {
+      long steps = jobs.stream().mapToLong(job -> free(job.partition())).sum();
+      if (steps == 0) {
+        throw e;
+      }
+    }
+    return jobs;
+  }
+
+  /** Returns the number of steps, which is at most that of the pieces. */
+  private int free(int partition) {
+    CatalogView view = follower.latest(List.of(partition));
+    int most = view.partition(partition).getPiecesCount();
+    for (int steps = 0; ; steps++) {
+      Optional<Work> work = plan(view, partition).nextSmallJob();
+      if (work.isEmpty() || steps == most) {
+        return steps;
+      }
+      rewrite(List.of(new Job(view, partition, work.get())), true);
+      view = follower.latest(List.of(partition));
+    }
+  }
+
   /**
    * Jobs of one life, under one ticket and one swap, since all nodes spread bundles at the same
    * time.
    */
-  private List<Job> rewrite(List<Job> jobs) {
+  private void rewrite(List<Job> jobs, boolean frees) {
     if (jobs.isEmpty()) {
-      return jobs;
+      return;
     }
     var partitions =
         CatalogCommand.Partitions.newBuilder()
@@ -255,6 +282,9 @@ public final class Compactor {
             .getResult()
             .getTicket();
     var uploader = new Uploader(ticket, false, follower::target, peers, scheduler);
+    if (frees) {
+      uploader.freeing();
+    }
     try {
       var swaps = CatalogCommand.Swaps.newBuilder();
       List<PieceRef> outputs = new ArrayList<>();
@@ -276,7 +306,6 @@ public final class Compactor {
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
       throw e;
     }
-    return jobs;
   }
 
   private static CatalogCommand.Swap swap(Job job) {

@@ -105,7 +105,7 @@ public final class PieceService {
         request.getRelaysList().stream()
             .map(relay -> scheduler.fork("relay", () -> relay(relay, request)))
             .toList();
-    var reply = PutReply.newBuilder().setOutcome(store(request.getFilesList()));
+    var reply = PutReply.newBuilder().setOutcome(store(request.getFilesList(), request.getFrees()));
     reply.addStoreMicros(notePace(scheduler.nanos() - start));
     for (CompletableFuture<PutReply> sent : relayed) {
       PutReply answer = scheduler.join(sent);
@@ -122,15 +122,15 @@ public final class PieceService {
         before -> before == 0 ? micros : before + (micros - before) / 32);
   }
 
-  private PutOutcome store(List<PieceFile> sent) {
+  private PutOutcome store(List<PieceFile> sent, boolean frees) {
     List<PieceFile> files = sent.stream().map(Packing::unpack).toList();
     try {
       try {
-        store.put(files);
+        store.put(files, frees);
       } catch (IOException _) {
         // A load that has just been aborted may be what fills the disk.
         sweeper.reclaim();
-        store.put(files);
+        store.put(files, frees);
       }
       files.stream()
           .map(PieceFile::getRef)
@@ -159,7 +159,7 @@ public final class PieceService {
   /** The sender decides what follows a failure, and itself tries a machine that it can't spare. */
   private PutReply relay(PutRequest.Relay relay, PutRequest request) {
     String name = relay.getMachine();
-    var put = PutRequest.newBuilder();
+    var put = PutRequest.newBuilder().setFrees(request.getFrees());
     relay.getFilesList().forEach(file -> put.addFiles(request.getFiles(file)));
     try {
       BankMachine machine =
