@@ -1,15 +1,8 @@
 # A cut-off gateway gives a stale etag
 
-Open.
+The tester of clients, a model, dropped what came to one gateway's peer port in a bank of three, and loaded one id through it again and again with the Python client.
+From 8 to 28 s after the cut, `GET /v1/loads` gave an old etag, and the loads raised `Conflict`. Nothing was lost.
 
-**Found by** the tester of clients, a model.
+`LoadApi.list` waited only 500 ms to catch up, and then answered from the local catalog. That special case is gone: it catches up or answers 503, as the manual says.
 
-**Showed as** In a bank of three, drop what comes to one gateway's peer port, and load one id through it again and again with the Python client. From 8 to 28 s after the cut, `GET /v1/loads` gives an old etag, and the loads raise `Conflict`. Nothing is lost.
-
-**Cause** `LoadApi.list` waits only 500 ms to catch up, and then answers from the local catalog.
-
-**Fix** None yet. The plan is to call `Freshness.current` there, and delete `currentIfQuick`. That was not run.
-
-**Test** None. It needs a cut in one direction.
-
-**Cost** The list of loads would wait for an election, and tests that read an etag beside a paused gateway would have to allow for 503.
+Test: `FreshnessTest` covers the catch-up. Only the tester's script shows the route, since it needs a cut in one direction. The list of loads now waits for an election.

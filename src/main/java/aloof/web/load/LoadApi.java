@@ -122,7 +122,7 @@ public record LoadApi(
   }
 
   private Loads list(Call call) {
-    freshness.currentIfQuick();
+    freshness.current();
     String etag = bank.etag();
     List<LoadReceipt> loads = call.page(bank.loads(call.pageEnd()));
     var confirmed = confirmer.confirmed().among(loads);

@@ -73,18 +73,6 @@ public final class Freshness {
     } while (catchUp.startNanos() - asked < 0);
   }
 
-  /** Like {@link #current}, but during a fault it soon makes do with the state as it is. */
-  public void currentIfQuick() {
-    scheduler.await(
-        scheduler.fork(
-            "web-current",
-            () -> {
-              current();
-              return true;
-            }),
-        PATIENCE);
-  }
-
   private void renew() {
     try {
       scheduler.sleep(RENEW_EVERY);
