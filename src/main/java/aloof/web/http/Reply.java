@@ -16,13 +16,18 @@ import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A whole response. It never changes, so one that many people ask for is built once and kept. */
+/**
+ * A whole response. It never changes, so one that many people ask for is built once and kept.
+ *
+ * @param afterSending is run once it has been sent, or has failed to be
+ */
 public record Reply(
     Status status,
     String type,
     byte[] body,
     byte @Nullable [] gzipped,
-    Map<HeaderName, String> headers) {
+    Map<HeaderName, String> headers,
+    Runnable afterSending) {
   static final String JSON = "application/json";
   static final String CSV = "text/csv; charset=utf-8";
 
@@ -45,7 +50,7 @@ public record Reply(
   record Failure(@JsonPropertyDescription("One sentence for the user.") String error) {}
 
   public static Reply of(String type, byte[] body) {
-    return new Reply(Status.OK_200, type, body, null, Map.of());
+    return new Reply(Status.OK_200, type, body, null, Map.of(), () -> {});
   }
 
   public static Reply json(Object value) {
@@ -57,7 +62,11 @@ public record Reply(
   }
 
   public Reply with(Status other) {
-    return new Reply(other, type, body, gzipped, headers);
+    return new Reply(other, type, body, gzipped, headers, afterSending);
+  }
+
+  public Reply afterSending(Runnable step) {
+    return new Reply(status, type, body, gzipped, headers, step);
   }
 
   /** As a download. The name is ours, never a user's text. */
@@ -72,7 +81,7 @@ public record Reply(
 
   private Reply withHeader(HeaderName name, String value) {
     var more = ImmutableMap.<HeaderName, String>builder().putAll(headers).put(name, value);
-    return new Reply(status, type, body, gzipped, more.buildOrThrow());
+    return new Reply(status, type, body, gzipped, more.buildOrThrow(), afterSending);
   }
 
   /** Adds a compressed copy, which pays only for a reply that is kept. */
@@ -83,10 +92,18 @@ public record Reply(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Reply(status, type, body, bytes.toByteArray(), headers);
+    return new Reply(status, type, body, bytes.toByteArray(), headers, afterSending);
   }
 
   public void send(ServerRequest request, ServerResponse response) {
+    try {
+      write(request, response);
+    } finally {
+      afterSending.run();
+    }
+  }
+
+  private void write(ServerRequest request, ServerResponse response) {
     response.status(status).header(HeaderNames.CONTENT_TYPE, type);
     SAFETY.forEach(response::header);
     headers.forEach(response::header);

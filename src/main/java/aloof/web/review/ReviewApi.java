@@ -114,6 +114,8 @@ public final class ReviewApi {
   private final RunFinder runs;
   private final Reviews reviews;
   private final AccessRecorder recorder;
+  private final ExportRoom exports =
+      new ExportRoom(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(30));
 
   /** Short-lived, because each verdict outdates them all. */
   private final KeptReplies<PageKey> pages = new KeptReplies<>(Duration.ofSeconds(15));
@@ -273,9 +275,22 @@ public final class ReviewApi {
               .row(list, line, found, stored)
               .withValues(features, details == null ? null : details.values());
         };
-    Review review =
-        review(
-            list, filter, found, schema.isPresent(), lines -> lines.stream().map(whole).toList());
+    return exports.make(
+        list.lines().size(),
+        features.size(),
+        () ->
+            recordedFile(
+                call,
+                list,
+                review(
+                    list,
+                    filter,
+                    found,
+                    schema.isPresent(),
+                    lines -> lines.stream().map(whole).toList())));
+  }
+
+  private Reply recordedFile(Call call, Compared list, Review review) {
     Reply file = ListExport.of(call, review);
     // The access log is never cut, so it must not get a card's number.
     String filters = call.queryWithout(VALUE);
