@@ -175,3 +175,13 @@ def test_only_a_late_feed_draws_a_warning(connect: Connect) -> None:
     late.append("north")
     with pytest.warns(UserWarning, match="feed of north"):
         bank.cases("merchant")
+
+
+def test_a_lost_own_list_draws_a_warning(connect: Connect) -> None:
+    lacks = "The own list of run 1 is lost."
+    empty = {"rows": [], "cases": [], "attributes": [], "features": [], "lacks": lacks}
+    bank = connect(lambda sent: ok(run="1" if "runs" in sent.url.path else {"run": "1"}, **empty))
+    with pytest.warns(UserWarning, match=lacks):
+        bank.outliers()
+    with pytest.warns(UserWarning, match=lacks):
+        bank.cases("merchant")

@@ -137,6 +137,7 @@ class Client:
         """
         review = self._gateways.call("GET", _result(run, "export"), {**filters, "format": "json"})
         _warn_about(review["run"])
+        _warn_of_lack(review, stacklevel=3)
         rows = review["rows"]
         frame = table(
             [{**row, **row.get("verdict", {})} for row in rows],
@@ -306,9 +307,11 @@ class Client:
         rows: dict[str, Json] = {}
         offset = 0
         while True:
-            page = self._gateways.call(
+            answer = self._gateways.call(
                 "GET", path, {**query, "offset": offset, "limit": _PAGE_ROWS}
-            )[field]
+            )
+            _warn_of_lack(answer, stacklevel=4)
+            page = answer[field]
             if offset and not (page and page[0][key] in rows):
                 offset = max(0, offset - _PAGE_ROWS // 2)
                 continue
@@ -333,6 +336,11 @@ def _warn_about(run: Json) -> None:
             warnings.warn(f"Run {run['run']} {doubt} {', '.join(run[field])}.", stacklevel=3)
     if since := run.get("unlistedSince"):
         warnings.warn(f"The schedule has no list from {since} to {run['since']}.", stacklevel=3)
+
+
+def _warn_of_lack(answer: Json, stacklevel: int) -> None:
+    if lacks := answer.get("lacks"):
+        warnings.warn(lacks, stacklevel=stacklevel)
 
 
 def _batches(ids: Iterable[str]) -> Iterator[list[str]]:
