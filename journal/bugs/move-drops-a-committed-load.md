@@ -11,4 +11,5 @@ The old holder can't acknowledge that, so a majority without it has the whole lo
 Our first plan was to wait until every staying member had applied the handover. That is too little: the old holder may have acknowledged later entries before it applied the handover itself.
 
 Test: `SeatTransferTest.theLeavingMemberIsNeededUntilThoseWhoStayHaveTheLog`. It tests the new call, so only the tester's script shows the commands without it.
+That script held the stall until the move had exited, and now can't tell, since the move waits. A copy that ends the stall after 15 s is right.
 It costs a move one commit, and a move waits while a staying member stalls.

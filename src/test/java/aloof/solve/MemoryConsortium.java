@@ -120,6 +120,9 @@ final class MemoryConsortium implements Banks {
   /** May change each request to a bank. */
   UnaryOperator<BankRequest> steerer = request -> request;
 
+  /** The foreign points that a bank says it has room for. */
+  long mostPoints = Long.MAX_VALUE;
+
   /** Every gateway's Raft term. A higher one makes them start afresh. */
   volatile long term = 1;
 
@@ -150,7 +153,7 @@ final class MemoryConsortium implements Banks {
   private final List<Supplier<BankSolver>> starters = new ArrayList<>();
   private final List<BankSolver> replaced = new CopyOnWriteArrayList<>();
   private final Scheduler scheduler;
-  private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
+  final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
   private final Map<List<Object>, List<RecordId>> logs = new ConcurrentHashMap<>();
   private final Map<String, Set<RecordId>> today = new ConcurrentHashMap<>();
   private final Map<String, Set<Candidate>> leftNow = new ConcurrentHashMap<>();
@@ -302,6 +305,11 @@ final class MemoryConsortium implements Banks {
       @Override
       public Optional<String> chargePoints(long run, long total) {
         return Optional.empty();
+      }
+
+      @Override
+      public Optional<String> limitOnPoints(long run, long total) {
+        return Optional.of("its limit on points").filter(_ -> total > mostPoints);
       }
 
       @Override

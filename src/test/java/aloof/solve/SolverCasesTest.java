@@ -2,11 +2,13 @@ package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.proto.AuditPlan;
 import aloof.proto.Explanation;
 import aloof.proto.NodeMeasure;
@@ -23,6 +25,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -259,6 +262,17 @@ class SolverCasesTest {
     assertEquals(9, explanation.getOwnBankScore());
     assertEquals(1, explanation.getShares(0));
     assertEquals(4.5, explanation.getNeighborMeans(0));
+  }
+
+  @Test
+  void aBankWithoutRoomForThePointsRefusesScoresBeforeAnyLeaves() {
+    MemoryConsortium consortium = line(0, 0, 0);
+    consortium.mostPoints = 1;
+    List<RecordId> ids = List.of(RecordId.of(0), RecordId.of(1));
+    Refusal refusal =
+        assertThrows(Refusal.class, () -> consortium.score(consortium.names().getFirst(), ids, 2));
+    assertEquals("bank-02 has reached its limit on points.", refusal.getMessage());
+    assertTrue(consortium.disclosed.values().stream().allMatch(Set::isEmpty));
   }
 
   @Test

@@ -3,15 +3,19 @@ package aloof.gateway.privacy;
 import aloof.ledger.Coverage;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.ledger.RunResult;
 import aloof.model.Limits;
 import aloof.proto.BankPolicy;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.SnapshotRecord.State;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -113,7 +117,7 @@ public final class Admission {
         && run.getRoutine();
   }
 
-  /** The same member's scores in the 24 hours before this one. Refused ones took nothing. */
+  /** The same member's scores in the 24 hours before this one. */
   private long earlierScores(RunRecord run) {
     long start = run.getRequestedAt() - Span.DAY.toMillis();
     List<RunRecord> recent = new ArrayList<>();
@@ -122,8 +126,25 @@ public final class Admission {
         .filter(other -> other.getQuestion().getRun() < run.getQuestion().getRun())
         .filter(other -> other.getQuestion().getMethod() == Question.Method.SCORE)
         .filter(other -> other.getRequestedBy().equals(run.getRequestedBy()))
-        .filter(other -> other.getStatus() != RunRecord.Status.REFUSED)
+        .filter(other -> !tookNothing(other))
         .mapToLong(other -> other.getQuestion().getTop())
         .sum();
+  }
+
+  /**
+   * No bank is asked about a record before its own has disclosed it. A count that a failover has
+   * cut short proves that only if the run's snapshot was never cut.
+   */
+  private boolean tookNothing(RunRecord run) {
+    boolean uncut =
+        history
+            .snapshot(run.getQuestion().getSnapshot())
+            .map(SnapshotRecord::getState)
+            .filter(Set.of(State.CUTTING, State.ABANDONED)::contains)
+            .isPresent();
+    return run.getStatus() == RunRecord.Status.REFUSED
+        || (run.getStatus() == RunRecord.Status.INCOMPLETE
+            && RunResult.disclosedRecords(run) == 0
+            && (uncut || !RunResult.bytesAtLeast(run)));
   }
 }

@@ -321,7 +321,19 @@ public final class RunLimits implements DisclosureLog {
       return Optional.empty();
     }
     outOfPoints.add(run);
-    return Optional.of(words("its limit of %,d foreign points in 24 hours", limit));
+    return Optional.of(pointLimit(limit));
+  }
+
+  @Override
+  public Optional<String> limitOnPoints(long run, long total) {
+    return Optional.ofNullable(policy.get().points())
+        .filter(limit -> total > points.of(run).getPoints())
+        .filter(limit -> !fits(limit, run, total, counting.take(() -> terms(run, 0))))
+        .map(RunLimits::pointLimit);
+  }
+
+  private static String pointLimit(long limit) {
+    return words("its limit of %,d foreign points in 24 hours", limit);
   }
 
   private boolean chargeWithin(long limit, long run, long total) {
@@ -329,22 +341,26 @@ public final class RunLimits implements DisclosureLog {
     while (total > points.of(run).getPoints()) {
       long version = disclosures.version();
       Terms terms = counting.take(() -> terms(run, 0));
-      Predicate<PointCharge> counted =
-          other ->
-              other.getRun() != run
-                  && terms
-                      .draw()
-                      .map(draw -> PointAccounts.countsAgainst(day(terms.run(), draw), other))
-                      .orElse(
-                          !other.getScheduledNight()
-                              || other.getAt() > terms.run().nightsSince()
-                              || terms.run().night().has(other.getRun()));
-      if (total + points.inDay(terms.time().getMillis(), counted) > limit) {
+      if (!fits(limit, run, total, terms)) {
         return false;
       }
       var _ = disclosures.append(command(terms).setCheckedCharge(charge(terms, total)), version);
     }
     return true;
+  }
+
+  private boolean fits(long limit, long run, long total, Terms terms) {
+    Predicate<PointCharge> counted =
+        other ->
+            other.getRun() != run
+                && terms
+                    .draw()
+                    .map(draw -> PointAccounts.countsAgainst(day(terms.run(), draw), other))
+                    .orElse(
+                        !other.getScheduledNight()
+                            || other.getAt() > terms.run().nightsSince()
+                            || terms.run().night().has(other.getRun()));
+    return total + points.inDay(terms.time().getMillis(), counted) <= limit;
   }
 
   private PointCharge charge(Terms terms, long total) {

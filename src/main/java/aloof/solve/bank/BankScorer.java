@@ -64,9 +64,7 @@ public final class BankScorer {
     Run run = run(request.getQuestion());
     BankReply.Builder reply =
         switch (request.getStepCase()) {
-          case SURVEY ->
-              BankReply.newBuilder()
-                  .setSurvey(SurveyReply.newBuilder().setRecords(run.view.records()));
+          case SURVEY -> survey(run, wanted);
           case DISCLOSE -> disclose(run, wanted, Objects.requireNonNull(key));
           case MEASURE -> measure(run, request.getMeasure(), key);
           default ->
@@ -85,6 +83,17 @@ public final class BankScorer {
       ended.check(question.getRun());
       return runs.computeIfAbsent(question.getRun(), _ -> fresh);
     }
+  }
+
+  /** A bank that would not answer the points says so before their own bank lets them out. */
+  private BankReply.Builder survey(Run run, List<RecordId> wanted) {
+    Optional<String> limit =
+        wanted.isEmpty()
+            ? log.limitOnPoints(run.question.getRun(), run.question.getTop())
+            : Optional.empty();
+    return limit.isPresent()
+        ? hopeless("has reached " + limit.get())
+        : BankReply.newBuilder().setSurvey(SurveyReply.newBuilder().setRecords(run.view.records()));
   }
 
   /** The records go in the order of the disclosure log, which is then that of the scores. */

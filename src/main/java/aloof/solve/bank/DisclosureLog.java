@@ -85,4 +85,9 @@ public interface DisclosureLog {
    * makes the coordinator end the run.
    */
   Optional<String> chargePoints(long run, long total);
+
+  /** The limit that {@link #chargePoints} would name just now. It charges nothing. */
+  default Optional<String> limitOnPoints(long run, long total) {
+    return Optional.empty();
+  }
 }

@@ -161,7 +161,10 @@ public final class ScoreSolver {
       throw new Unavailable("The reply is to another request.");
     }
     if (!reply.getHopeless().isEmpty()) {
-      throw new Stop(new Outcome.OutOfReach(reply.getHopeless()));
+      // After the first survey, records may have left, which a refusal would deny.
+      throw serial == 1
+          ? new Refusal(reply.getHopeless())
+          : new Stop(new Outcome.OutOfReach(reply.getHopeless()));
     }
     return reply;
   }

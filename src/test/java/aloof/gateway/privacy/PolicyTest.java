@@ -128,6 +128,25 @@ class PolicyTest {
     assertEquals(Rule.SCORES_USED, judge("b", batch.setTop(1)));
   }
 
+  private void endIncomplete(Question.Builder scores, long disclosed, boolean afterAFailover) {
+    RunRecord.Builder run = bank.alongside("b", scores).toBuilder();
+    run.getTallyBuilder().setBytesAtLeast(afterAFailover);
+    run.getTallyBuilder().getBanksBuilder(1).setDisclosedRecords(disclosed);
+    bank.history.change(run.setStatus(RunRecord.Status.INCOMPLETE));
+  }
+
+  @Test
+  void scoresThatAreKnownToHaveLetNothingOutSpendNone() {
+    Question.Builder batch =
+        Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(50).setTop(40);
+    endIncomplete(batch, 0, false);
+    endIncomplete(batch, 0, false);
+    endIncomplete(batch, 40, false);
+    endIncomplete(batch, 0, true);
+    assertEquals(Rule.ADMITTED, judge("b", batch.setTop(20)));
+    assertEquals(Rule.SCORES_USED, judge("b", batch.setTop(1)));
+  }
+
   /** A bank that has joined lacks the earlier runs, and a restored ledger skips numbers. */
   @Test
   void runsThatTheBankNeverHeardOfAreNoScores() {

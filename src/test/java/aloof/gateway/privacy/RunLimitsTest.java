@@ -187,6 +187,17 @@ class RunLimitsTest {
     assertEquals(Optional.empty(), bank.privacy.limits().chargePoints(bank.run("operator"), 100));
   }
 
+  @Test
+  void askingWhetherPointsFitChargesNone() {
+    bank.set("{'points': 30}");
+    long run = bank.run("operator");
+    assertEquals(
+        Optional.of("its limit of 30 foreign points in 24 hours"),
+        bank.privacy.limits().limitOnPoints(run, 31));
+    assertEquals(Optional.empty(), bank.privacy.limits().limitOnPoints(run, 30));
+    assertEquals(0, bank.privacy.report().getPointsInDay());
+  }
+
   /** How many of the records 1 to 3 may leave with this value. */
   private int leaveWith(double value) {
     List<Candidate> candidates =
