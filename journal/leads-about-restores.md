@@ -4,6 +4,7 @@ Testers that were models left these without a script. A model read the code for 
 
 | Lead | Outcome |
 |---|---|
+| `pseudonyms --on` passes in a bank of 0.3.0 whose last 1,000 loads were empty | It now also counts the stored records. By reading, and without a test |
 | A rebuild skips runs that a bank archived out of order | [Fixed](bugs/rebuild-skips-runs-archived-late.md) |
 | Pseudonyms on emptied machines block a restore | [Fixed](bugs/chase-pseudonyms-on-emptied-bank-blocks-restore.md) |
 | A repeated `schedule --at` ends the hold, and later admissions pass for new | Fixed: only `--resume` ends it |

@@ -37,6 +37,7 @@ import com.google.protobuf.Message;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -181,7 +182,9 @@ public final class BankClient {
       return;
     }
     // The catalog's own check doesn't know of loads before release 0.4.0.
-    if (head.getNewestBegun() > 0 || loads(1000).stream().anyMatch(load -> load.getRows() > 0)) {
+    if (head.getNewestBegun() > 0
+        || loads(1000).stream().anyMatch(load -> load.getRows() > 0)
+        || records(OptionalLong.empty()).countByDay(ZoneOffset.UTC).records() > 0) {
       throw BankSchemas.tooLateForPseudonyms();
     }
     head.getOpenTicketsList()
