@@ -409,6 +409,11 @@ final class BankSession {
           bank
               + " has records that don't fit the snapshot's schema. At that bank, aloof schema --bank says how many to load again.");
     }
+    if (answer.getFault() == BankFault.SCHEMA_NOT_AGREED) {
+      throw new Refusal(
+          bank
+              + " has not agreed to the snapshot's schema, which took effect while it was no member. Its auditors agree to the one in force with aloof schema --agree.");
+    }
     if (answer.getFault() == BankFault.BANK_REFUSED) {
       throw new Refusal(bank + REFUSED);
     }

@@ -44,7 +44,7 @@ public final class OwnListStore implements OwnLists, StateMachine {
           OwnListRequest.getDefaultInstance(),
           OwnListReply.getDefaultInstance(),
           Set.of(Role.CLIENT, Role.AUDITOR),
-          /* ownOnly= */ Set.of(Role.CLIENT));
+          /* ownOnly= */ Set.of(Role.CLIENT, Role.AUDITOR));
 
   private static final String NAME = "own-lists";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

@@ -235,7 +235,8 @@ final class RunHost {
       return;
     }
     if (!schemas.isAgreed(question.getSnapshot())) {
-      throw new Refusal("Its auditors have not agreed to the snapshot's schema.");
+      egress.fault(call, BankFault.SCHEMA_NOT_AGREED);
+      return;
     }
     if (BankSchemas.hasLostPseudonyms(bank.head()) && bank.head().getNewestBegun() > 0) {
       throw new Refusal(

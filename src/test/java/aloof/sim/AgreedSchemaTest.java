@@ -67,7 +67,7 @@ class AgreedSchemaTest {
     change(ChangeSettings.newBuilder().setRemove(bank.name));
     admit();
     RunRecord declined = outcome(line.start(Analyst.LONG_DEADLINE)).run();
-    assertTrue(declined.getReason().startsWith(bank.name), declined::toString);
+    assertTrue(declined.getReason().startsWith(bank.name + " has not agreed"), declined::toString);
     assertEquals(0, declined.getTally().getBanks(0).getDisclosedRecords());
     assertEquals(FIRST, ofLoads());
 

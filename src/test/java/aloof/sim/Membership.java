@@ -176,7 +176,7 @@ final class Membership {
         causes.add(" has records that don't fit");
       }
       if (everRemoved.contains(site.name) || site.number >= world.founders) {
-        causes.add(" refused the request");
+        causes.add(" has not agreed to the snapshot's schema");
       }
       // A snapshot from before its time.
       if (everRemoved.contains(site.name) || site.number >= world.founders) {
