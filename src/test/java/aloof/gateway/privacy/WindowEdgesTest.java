@@ -1,5 +1,11 @@
 package aloof.gateway.privacy;
 
+import aloof.testing.KnownBug;
+import aloof.proto.NightlySchedule;
+import aloof.proto.LedgerCommand;
+import aloof.proto.StandingQuestion;
+import aloof.ledger.Nightly;
+import java.time.Instant;
 import static aloof.gateway.privacy.TestBank.full;
 import static aloof.gateway.privacy.TestBank.window;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -119,6 +125,24 @@ class WindowEdgesTest {
     }
     assertEquals(List.of(true, true, true, false), answered);
     assertTrue(answers("operator", window(0, DAY / 4)), "a rerun");
+  }
+
+  /** London's 00:30 is at both ends of the day in UTC on which summer time begins. */
+  @Test
+  @KnownBug("clock-change-gives-a-fourth-edge")
+  void aScheduleWithThreeEdgesADayIsAnsweredThroughAChangeOfTheClocks() {
+    var schedule = NightlySchedule.newBuilder().setTime("00:30").setZone("Europe/London");
+    for (long hours : List.of(6, 12, 24)) {
+      schedule.addQuestionsBuilder().setLastMillis(hours * HOUR);
+    }
+    schedule.setNextAt(Instant.parse("2027-03-26T00:30:00Z").toEpochMilli());
+    for (int night = 0; night < 5; night++) {
+      LedgerCommand.Fire fire = Nightly.next(schedule.build());
+      for (StandingQuestion question : fire.getQuestionsList()) {
+        assertTrue(answers("schedule", full().setWindow(question.getWindow())), "night " + night);
+      }
+      schedule.setNextAt(fire.getNextAt());
+    }
   }
 
   @Test
