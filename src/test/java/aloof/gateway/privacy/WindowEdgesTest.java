@@ -1,25 +1,25 @@
 package aloof.gateway.privacy;
 
-import aloof.testing.KnownBug;
-import aloof.proto.NightlySchedule;
-import aloof.proto.LedgerCommand;
-import aloof.proto.StandingQuestion;
-import aloof.ledger.Nightly;
-import java.time.Instant;
 import static aloof.gateway.privacy.TestBank.full;
 import static aloof.gateway.privacy.TestBank.window;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ledger.Nightly;
 import aloof.ledger.StandingQuestions;
+import aloof.proto.LedgerCommand;
+import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
 import aloof.proto.TimeWindow;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
