@@ -106,6 +106,9 @@ public final class RunLimits implements DisclosureLog {
       Optional<Allowance> allowance) {}
 
   /** The first {@code length} candidates may leave once the batch is logged. */
+  /** At 66 bytes each they fit a Raft entry of 12 MiB, and a whole list needs only one. */
+  private static final int IDS_PER_ENTRY = Limits.MAX_TOP;
+
   private record Clearance(int length, DisclosureCommand.Builder command) {}
 
   private final Disclosures disclosures;
@@ -292,8 +295,12 @@ public final class RunLimits implements DisclosureLog {
         });
   }
 
-  /** Logs that these ids of the run's records are about to leave. One Raft write, or none. */
+  /** Logs that these ids of the run's records are about to leave. Any number may tie the cut-off. */
   public void identify(long run, List<ByteString> ids) {
+    Lists.partition(ids, IDS_PER_ENTRY).forEach(part -> identifyAtOnce(run, part));
+  }
+
+  private void identifyAtOnce(long run, List<ByteString> ids) {
     var _ =
         writing.take(
             () -> {

@@ -1,5 +1,6 @@
 package aloof.gateway.privacy;
 
+import aloof.ledger.Stored;
 import static aloof.gateway.privacy.TestBank.RECORDS;
 import static aloof.gateway.privacy.TestBank.ids;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -124,6 +125,25 @@ class DisclosuresTest {
     assertEquals("1", page(null, null, "").running());
     bank.pass(Duration.ofMinutes(6));
     assertEquals(1, page(null, null, "").disclosures().size());
+  }
+
+  /** All ids that tie the cut-off are asked for at once. */
+  @Test
+  void manyLongIdsLeaveInEntriesThatRaftTakes() {
+    long run = bank.run("operator");
+    bank.record(run, 1);
+    List<ByteString> ids =
+        LongStream.range(0, 200_000).mapToObj(id -> ByteString.copyFromUtf8("%064d".formatted(id))).toList();
+    int before = bank.commands.size();
+    bank.privacy.limits().identify(run, ids);
+    List<ByteString> entries = bank.commands.subList(before, bank.commands.size());
+    assertTrue(entries.stream().allMatch(entry -> entry.size() < 12 << 20));
+    assertEquals(
+        ids,
+        entries.stream()
+            .map(entry -> Stored.parse(DisclosureCommand.parser(), entry))
+            .flatMap(command -> command.getBatch().getIdentifiedList().stream())
+            .toList());
   }
 
   @Test
