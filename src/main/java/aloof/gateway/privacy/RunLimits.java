@@ -295,7 +295,9 @@ public final class RunLimits implements DisclosureLog {
         });
   }
 
-  /** Logs that these ids of the run's records are about to leave. Any number may tie the cut-off. */
+  /**
+   * Logs that these ids of the run's records are about to leave. Any number may tie the cut-off.
+   */
   public void identify(long run, List<ByteString> ids) {
     Lists.partition(ids, IDS_PER_ENTRY).forEach(part -> identifyAtOnce(run, part));
   }

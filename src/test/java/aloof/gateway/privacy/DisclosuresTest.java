@@ -1,6 +1,5 @@
 package aloof.gateway.privacy;
 
-import aloof.ledger.Stored;
 import static aloof.gateway.privacy.TestBank.RECORDS;
 import static aloof.gateway.privacy.TestBank.ids;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.gateway.privacy.ReportRow.ReportPage;
+import aloof.ledger.Stored;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -133,7 +133,9 @@ class DisclosuresTest {
     long run = bank.run("operator");
     bank.record(run, 1);
     List<ByteString> ids =
-        LongStream.range(0, 200_000).mapToObj(id -> ByteString.copyFromUtf8("%064d".formatted(id))).toList();
+        LongStream.range(0, 200_000)
+            .mapToObj(id -> ByteString.copyFromUtf8("%064d".formatted(id)))
+            .toList();
     int before = bank.commands.size();
     bank.privacy.limits().identify(run, ids);
     List<ByteString> entries = bank.commands.subList(before, bank.commands.size());
