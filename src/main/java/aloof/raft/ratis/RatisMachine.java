@@ -26,10 +26,13 @@ final class RatisMachine extends BaseStateMachine {
   private final StateMachines machines;
   private final SnapshotFiles snapshots;
   private final CommitMark mark;
+  private final Runnable closing;
   private volatile boolean paused;
   private volatile boolean logFailed;
 
-  RatisMachine(StateMachines machines, SnapshotFiles snapshots, CommitMark mark) {
+  /** {@code closing} runs before the log is closed, also if Ratis stops by itself. */
+  RatisMachine(StateMachines machines, SnapshotFiles snapshots, CommitMark mark, Runnable closing) {
+    this.closing = closing;
     this.machines = machines;
     this.snapshots = snapshots;
     this.mark = mark;
@@ -93,7 +96,8 @@ final class RatisMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     // After a reopening the machines are ahead of Ratis for a while, and it can't use their state.
-    if (!LogPosition.of(getLastAppliedTermIndex()).reaches(machines.applied())) {
+    if (machines.stopped()
+        || !LogPosition.of(getLastAppliedTermIndex()).reaches(machines.applied())) {
       return -1;
     }
     return snapshots.write(machines).getIndex();
@@ -127,5 +131,11 @@ final class RatisMachine extends BaseStateMachine {
 
   boolean logFailed() {
     return logFailed;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closing.run();
+    super.close();
   }
 }

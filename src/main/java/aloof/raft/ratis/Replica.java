@@ -50,7 +50,12 @@ final class Replica implements AutoCloseable {
       throws IOException {
     this.folder = folder;
     folder.mend();
-    machine = new RatisMachine(machines, folder.snapshots(), folder.mark());
+    machine =
+        new RatisMachine(
+            machines,
+            folder.snapshots(),
+            folder.mark(),
+            () -> RatisRepairs.stopEviction(raftLog()));
     server =
         RaftServer.newBuilder()
             .setServerId(RatisSettings.id(config.seat()))
@@ -115,6 +120,10 @@ final class Replica implements AutoCloseable {
   LogPosition last() {
     return LogPosition.of(division.getRaftLog().getLastEntryTermIndex())
         .max(folder.snapshots().place());
+  }
+
+  RaftLog raftLog() {
+    return division.getRaftLog();
   }
 
   long flushed() {
@@ -278,6 +287,7 @@ final class Replica implements AutoCloseable {
   public void close() throws IOException {
     // The server alone would close the log in the background, and its files must be free.
     try (server) {
+      RatisRepairs.stopApplying(division);
       division.close();
     }
   }

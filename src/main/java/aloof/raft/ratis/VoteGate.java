@@ -3,6 +3,7 @@ package aloof.raft.ratis;
 import aloof.model.Unavailable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -24,6 +25,9 @@ final class VoteGate {
   private final Replica replica;
   private final RaftServer server;
   private final SnapshotFiles snapshots;
+
+  /** The appends that wait for the disk. It rises only under this gate's lock. */
+  private final AtomicInteger writing = new AtomicInteger();
 
   /** The last term in which a peer got this member's vote. Guarded by this. */
   private long votedIn;
@@ -89,6 +93,10 @@ final class VoteGate {
     // Ratis checks the term and appends in two steps. No vote may come between them.
     synchronized (this) {
       written = server.appendEntriesAsync(request);
+      if (request.getEntriesCount() > 0) {
+        writing.incrementAndGet();
+        written = written.whenComplete((_, _) -> writing.decrementAndGet());
+      }
     }
     AppendEntriesReplyProto reply = IOUtils.getFromFuture(written, () -> "append");
     if (reply.getMatchIndex() > replica.flushed()) {
@@ -102,6 +110,10 @@ final class VoteGate {
       throws IOException {
     if (!replica.floor().allowsLeader(request.getLeaderTerm())) {
       throw new Unavailable("The snapshot comes from a deposed leader.");
+    }
+    if (writing.get() > 0) {
+      // Ratis would drop those writes, and never answer their appends (RATIS-2902).
+      throw new Unavailable("Earlier entries are not on disk yet.");
     }
     InstallSnapshotReplyProto reply = server.installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -76,6 +77,11 @@ public final class TestRaftGroup implements AutoCloseable {
   /** From and to, the routes whose connections look refused. */
   final Set<List<String>> rejected = ConcurrentHashMap.newKeySet();
 
+  /** How many appends the members are working on, and how many parts of snapshots they got. */
+  final AtomicInteger openAppends = new AtomicInteger();
+
+  final AtomicInteger snapshotParts = new AtomicInteger();
+
   /** One life of a process, with or without a seat. */
   private final class Host implements Network, Endpoint {
     final String name;
@@ -87,6 +93,17 @@ public final class TestRaftGroup implements AutoCloseable {
     Host(String name) {
       this.name = name;
       transfer = new SeatTransfer(Role.GATEWAY, seats, this, this, scheduler);
+    }
+
+    private Message handle(String method, Caller caller, Message request) {
+      int appends = method.equals(MemberCalls.APPEND.name()) ? 1 : 0;
+      openAppends.addAndGet(appends);
+      try {
+        return handlers.get(method).apply(caller, request);
+      } finally {
+        openAppends.addAndGet(-appends);
+        snapshotParts.addAndGet(method.equals(MemberCalls.INSTALL.name()) ? 1 : 0);
+      }
     }
 
     @Override
@@ -124,7 +141,7 @@ public final class TestRaftGroup implements AutoCloseable {
                   throw new Unavailable("no seat");
                 }
                 Caller caller = new Caller(Role.GATEWAY, "bank", name);
-                R reply = (R) target.handlers.get(method.name()).apply(caller, request);
+                R reply = (R) target.handle(method.name(), caller, request);
                 if (!target.equals(hosts.get(address))) {
                   throw new Unavailable("killed before it answered");
                 }
