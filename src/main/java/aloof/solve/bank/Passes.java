@@ -35,7 +35,9 @@ final class Passes {
   private Guidance passed = Guidance.getDefaultInstance();
   private int heard;
 
-  private Order order = new Order(0, Guidance.getDefaultInstance());
+  /** No work begins without one, since a pass must want some offers. */
+  private @Nullable Order order;
+
   private @Nullable Result result;
   private boolean running;
   private @Nullable RuntimeException failure;
@@ -56,14 +58,16 @@ final class Passes {
 
   /** Takes the guidance unless it is out of date, and has the work go on. */
   synchronized void guide(Order next) {
-    if (next.attempt != order.attempt || next.guidance.getVersion() > order.guidance.getVersion()) {
+    if (order == null
+        || next.attempt != order.attempt
+        || next.guidance.getVersion() > order.guidance.getVersion()) {
       order = next;
     }
     resume();
   }
 
   private void resume() {
-    if (!running && failure == null && !isResting()) {
+    if (order != null && !running && failure == null && !isResting()) {
       running = true;
       view.scheduler().start("passes", this::work);
     }

@@ -29,6 +29,10 @@ final class SealedLog {
     final int first;
     final int source;
     final Sealed prints;
+
+    /** How many verdicts the log had when it came. */
+    final int verdictsBefore;
+
     int unjudged;
 
     /** Once it is dropped, this is {@link #prints}, and there are no handles. */
@@ -36,7 +40,8 @@ final class SealedLog {
 
     long[] handles;
 
-    Batch(int first, int source, Sealed sealed) {
+    Batch(int first, int source, Sealed sealed, int verdictsBefore) {
+      this.verdictsBefore = verdictsBefore;
       this.first = first;
       this.source = source;
       prints = sealed.toBuilder().clearValues().build();
@@ -125,7 +130,7 @@ final class SealedLog {
     features = Math.max(features, reply.getFeatures());
     List<Candidate> added = new ArrayList<>();
     for (Sealed sealed : reply.getSealedList()) {
-      Batch batch = new Batch(batches.size(), source, sealed);
+      Batch batch = new Batch(batches.size(), source, sealed, verdicts.size());
       bounds = ArrayUtil.grow(bounds, batch.end());
       for (int place = batch.first; place < batch.end(); place++) {
         int c = added.size();
@@ -171,7 +176,8 @@ final class SealedLog {
 
   /**
    * About {@code most} of what follows a cursor, with the tokens of one bank's candidates. A bank
-   * takes all of some news or none, so its cursor lies between two batches.
+   * takes all of some news or none, so its cursor lies between two batches. No batch goes ahead of
+   * the verdicts that it followed, or the bank would count less credit than the coordinator had.
    */
   News since(Cursor cursor, int source, int most) {
     var news =
@@ -180,7 +186,8 @@ final class SealedLog {
             .setFirstCandidate(cursor.candidates())
             .setFirstVerdict(cursor.verdicts());
     int place = cursor.candidates();
-    while (place < Math.min(batches.size(), cursor.candidates() + most)) {
+    while (place < Math.min(batches.size(), cursor.candidates() + most)
+        && batches.get(place).verdictsBefore <= cursor.verdicts() + most) {
       Batch batch = batches.get(place);
       news.addSealed(batch.forwarded);
       for (; place < batch.end(); place++) {

@@ -91,7 +91,7 @@ public final class Region {
     this.scheduler = scheduler;
     turns = new SerialQueue(scheduler);
 
-    inbox = new Inbox(number, Codec.batchLimit(features, 0));
+    inbox = new Inbox(number, Codec.batchLimit(features, k));
     groups = new TightGroups(k, neighborhood, scheduler);
     queues = new Queues(cutoff, inbox::forget);
   }

@@ -255,7 +255,14 @@ public final class NodeSolver {
     long now = scheduler.nanos();
     Duration limit = run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
     lastRun = Math.max(lastRun, run);
-    sessions.values().removeIf(old -> now - old.usedAt > limit.toNanos() && old.calls == 0);
+    for (var others = sessions.values().iterator(); others.hasNext(); ) {
+      Session old = others.next();
+      if (now - old.usedAt > limit.toNanos() && old.calls == 0) {
+        others.remove();
+        // Its own step outlives a call in which a peer has failed.
+        old.run.end();
+      }
+    }
     Session session =
         sessions.computeIfAbsent(
             run, _ -> new Session(newRun(request), request.getQuestion().getAside()));

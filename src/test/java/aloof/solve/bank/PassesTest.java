@@ -12,7 +12,9 @@ import aloof.solve.protocol.RunScheduler;
 import aloof.task.Signal;
 import aloof.task.ThreadScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -49,13 +51,7 @@ class PassesTest {
   @Test
   void comesToRestAfterAPassThatLeftNothingOpenButWasNotDone() {
     RunScheduler scheduler = new RunScheduler(new ThreadScheduler(1));
-    BankView view =
-        BankView.of(
-            "bank",
-            Schema.numbered(1, false),
-            Question.newBuilder().setTop(1).setNeighbors(1).build(),
-            new Silent(),
-            scheduler);
+    BankView view = view(scheduler);
     AtomicInteger taken = new AtomicInteger();
     Signal changed = new Signal(scheduler);
     Passes passes =
@@ -72,5 +68,38 @@ class PassesTest {
     } finally {
       scheduler.end();
     }
+  }
+
+  /** A deposed coordinator's survey may meet a new gateway before the successor's guidance. */
+  @Test
+  void noWorkBeginsBeforeTheFirstGuidance() {
+    List<String> started = new ArrayList<>();
+    RunScheduler scheduler =
+        new RunScheduler(new ThreadScheduler(1)) {
+          @Override
+          public void start(String name, Runnable task) {
+            started.add(name);
+          }
+        };
+    Passes passes =
+        new Passes(
+            view(scheduler),
+            () -> {},
+            _ -> Nominator.Standing.UNKNOWN,
+            List::of,
+            new Signal(scheduler));
+    assertEquals(Optional.empty(), passes.result());
+    assertEquals(List.of(), started);
+    passes.guide(new Passes.Order(1, Guidance.newBuilder().setVersion(1).build()));
+    assertEquals(List.of("passes"), started);
+  }
+
+  private static BankView view(RunScheduler scheduler) {
+    return BankView.of(
+        "bank",
+        Schema.numbered(1, false),
+        Question.newBuilder().setTop(1).setNeighbors(1).build(),
+        new Silent(),
+        scheduler);
   }
 }

@@ -6,12 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.DiscloseReply;
 import aloof.proto.News;
+import aloof.proto.Question;
 import aloof.proto.Question.Method;
 import aloof.proto.Sealed;
 import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.CandidateLog.Candidate;
 import aloof.solve.protocol.CandidateLog.Cursor;
+import aloof.solve.protocol.Credit;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SealedLogTest {
@@ -62,5 +67,32 @@ class SealedLogTest {
   @Test
   void theClassicMethodDropsNothing() {
     assertFalse(overfull(Method.CLASSIC).isDropped(2));
+  }
+
+  /** Later verdicts on the same candidates make the verdicts' parts fall behind. */
+  @Test
+  void noPartOfALongLogLeavesABankLessCreditThanTheCoordinatorHad() {
+    SealedLog log = new SealedLog(1, Method.CLASSIC);
+    for (int place = 0; place < 400; place += 2) {
+      addPair(log, 0);
+      for (int verdict = 0; verdict < 8; verdict++) {
+        log.judge(place + verdict % 2, 9 - verdict);
+      }
+    }
+    Credit credit = new Credit(Question.newBuilder().setTop(2).setMethod(Method.LADDER).build(), 1);
+    Candidate fresh = Candidate.sealed(0, 0, ByteString.EMPTY, false, true);
+    Set<Integer> judged = new HashSet<>();
+    for (Cursor has = Cursor.START; !has.covers(log.end()); ) {
+      News part = log.since(has, 0, 20);
+      part.getFreshList().forEach(_ -> credit.disclosed(fresh));
+      CandidateLog.verdicts(part, has).stream()
+          .filter(verdict -> judged.add(verdict.place()))
+          .forEach(_ -> credit.judged(fresh));
+      assertTrue(credit.left() >= 0, "after " + has);
+      assertTrue(part.getFreshCount() + part.getVerdictsCount() > 0, "stuck at " + has);
+      has =
+          new Cursor(
+              has.candidates() + part.getFreshCount(), has.verdicts() + part.getVerdictsCount());
+    }
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.index.store.IndexStore;
 import aloof.model.LiveRows;
+import aloof.model.Neighborhood;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -14,17 +15,25 @@ import aloof.proto.Question;
 import aloof.proto.Refine;
 import aloof.proto.ShardClimb;
 import aloof.proto.ShardPeek;
+import aloof.proto.ShardPull;
 import aloof.proto.ShardRequest;
+import aloof.rpc.Network;
 import aloof.solve.MemoryRows;
 import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.proof.ProofStore;
+import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
+import aloof.solve.region.Region;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -48,8 +57,23 @@ class NodeSolverTest {
   /** Says whether a step had to wait before it was done. */
   private final CompletableFuture<Boolean> waited = new CompletableFuture<>();
 
+  private volatile Duration skipped = Duration.ZERO;
+  private final Map<String, CompletableFuture<?>> forks = new ConcurrentHashMap<>();
+
   private final Scheduler watched =
       new RunScheduler(scheduler) {
+        @Override
+        public long nanos() {
+          return super.nanos() + skipped.toNanos();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> fork(String name, Callable<T> task) {
+          CompletableFuture<T> forked = super.fork(name, task);
+          forks.put(name, forked);
+          return forked;
+        }
+
         @Override
         public void parallel(int count, IntConsumer task) {
           meanwhile.getAndSet(() -> {}).run();
@@ -194,5 +218,64 @@ class NodeSolverTest {
     assertThrows(Refusal.class, () -> peek(2, 0, 1));
     var _ = node.handle(request(1).setForget(true).build());
     peek(3, 0, 1);
+  }
+
+  @Test
+  void aPullLeavesRoomForTheDistancesThatItsRecordsCite() {
+    int neighbors = 1000;
+    CompletableFuture<ShardPull> pulled = new CompletableFuture<>();
+    Nodes peers =
+        (_, asked) -> {
+          pulled.complete(asked.getPull());
+          return CompletableFuture.failedFuture(new Unavailable("It has no peers."));
+        };
+    ShardRequest.Builder request = request(1);
+    request
+        .getRelayBuilder()
+        .setRefine(Refine.getDefaultInstance())
+        .getRosterBuilder()
+        .addMembersBuilder()
+        .setNode("other")
+        .addPartitions(0)
+        .getStandBuilder()
+        .addHanded(100_000);
+    Neighborhood all = Neighborhood.of(request.getQuestion());
+    var region = new Region(0, 1, neighbors, all, new MeasuredPlanner(), () -> {}, scheduler);
+    var log = new CandidateLog(1, Question.Method.LADDER);
+    assertThrows(Unavailable.class, () -> region.refine(request.build(), peers, log));
+    long records = pulled.resultNow().getTo();
+    assertTrue(records > 0);
+    assertTrue(records * neighbors * Float.BYTES < Network.MAX_MESSAGE_BYTES, records + " records");
+  }
+
+  @Test
+  void aStepThatOutlivedItsCallEndsWithItsIdleRun() {
+    CompletableFuture<Void> dropped = new CompletableFuture<>();
+    CompletableFuture<Void> computing = new CompletableFuture<>();
+    meanwhile.set(
+        () -> {
+          computing.complete(null);
+          dropped.join();
+        });
+    ShardRequest.Builder request = request(1);
+    request.getQuestionBuilder().setMethod(Question.Method.LADDER);
+    NodeRelay.Builder relay = request.getRelayBuilder().addNodes("node").addNodes("other");
+    relay
+        .getNewsBuilder()
+        .addHandles(0)
+        .addGroups(false)
+        .addFresh(true)
+        .getPointsBuilder()
+        .addNarrow(1);
+    relay.getMeasureBuilder().getKindBuilder().setNeighbors(K);
+    relay.getMeasureBuilder().getMeasureBuilder().addCandidates(0).addRadii(RECORDS);
+    relay.getRosterBuilder().addMembersBuilder().setNode("node").addPartitions(0);
+    assertTrue(node.handle(request.build()).hasFailedCall());
+    assertTrue(scheduler.await(computing, PATIENCE));
+
+    skipped = Duration.ofHours(1);
+    peek(2, 1, 1);
+    dropped.complete(null);
+    assertThrows(Unavailable.class, () -> scheduler.join(forks.get("own step")));
   }
 }
