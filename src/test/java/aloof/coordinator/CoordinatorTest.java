@@ -428,6 +428,28 @@ class CoordinatorTest {
     assertIsALowerBound(tallyAfterBothEndsFail(Duration.ZERO));
   }
 
+  @Test
+  void aFailureOfBothEndsLosesNoBytesFromBeforeItsLastSecond() {
+    RunRecord started = startRun();
+    Played a = new Played("a");
+    a.sync(1);
+    for (Duration untilNext :
+        List.of(Duration.ofSeconds(1), Duration.ofSeconds(1), Duration.ZERO)) {
+      a.link.send(ToBank.newBuilder().setUnavailable("x".repeat(500_000)).build());
+      log.replicationBytes += 1000;
+      sim.runFor(untilNext);
+    }
+    a.link.close();
+    log.leads = false;
+    sim.runFor(Duration.ofSeconds(15));
+    log.leads = true;
+    RunTally tally = tallyAtEnd(started);
+    long replicated = tally.getReplicationBytes();
+    long received = tally.getBanks(0).getBytesReceived();
+    assertTrue(replicated >= 2000 && replicated <= 3000, tally.toString());
+    assertTrue(received >= 1_000_000 && received < 1_510_000, tally.toString());
+  }
+
   private static void assertIsALowerBound(RunTally tally) {
     assertTrue(tally.getBytesAtLeast() && tally.getReplicationBytes() <= 1000, tally.toString());
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ledger.RunResult;
 import aloof.model.RecordId;
+import aloof.proto.Disclose;
 import aloof.proto.FromBank;
 import aloof.proto.Points;
 import aloof.proto.Question;
@@ -18,7 +19,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -85,8 +88,14 @@ class ScenarioTest {
   private static final class OpenOrders implements World.Tap {
     final Multiset<String> records = HashMultiset.create();
 
+    /** The leaders' attempts that have asked for more than what banks had logged. */
+    final Set<Long> askers = new HashSet<>();
+
     @Override
     public void entering(Site site, ToBank message) {
+      if (message.getSolve().getDisclose().getSource() != Disclose.Source.NOTHING) {
+        askers.add(message.getSolve().getNews().getAttempt());
+      }
       records.add(site.name, message.getSolve().getDisclose().getCredit());
     }
 
@@ -193,6 +202,7 @@ class ScenarioTest {
     }
     int disclosed = line.trial.border.disclosed(id);
     assertTrue(disclosed <= batch, disclosed + " left, of a batch of " + batch);
+    assertEquals(1, orders.askers.size(), "leaders that asked for further records");
     assertEquals(Line.LEADERS, line.list(run));
   }
 

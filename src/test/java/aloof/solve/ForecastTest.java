@@ -264,8 +264,10 @@ class ForecastTest {
   private static void runOutOfTime(MemoryConsortium consortium) {
     consortium.cap = 11_999;
     consortium.allowed = Duration.ZERO;
-    String reason = reason(run(consortium));
+    var result = run(consortium);
+    String reason = reason(result);
     assertTrue(reason.contains("before the deadline. The feature 'f0'"), reason);
+    assertTrue(consortium.mostDisclosed() < consortium.cap / 4, "disclosed " + result.disclosed());
   }
 
   @Test

@@ -1,0 +1,28 @@
+package aloof.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.proto.Question;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UncutSnapshotTest {
+  /** The positions of an uncut snapshot are only in the leader's memory, so the next asks again. */
+  @Test
+  void runsGoOnAfterARestoreHasDroppedAPinThatANewLeaderAsksFor() {
+    Line line = new Line(1, Question.Method.LADDER);
+    Disasters disasters = new Disasters(line.trial, line.bank());
+    SiteImage image = disasters.takeImage();
+    Runnable mend = disasters.cutOff(line.world.sites.getLast());
+    var operator = line.trial.analyst.client();
+    var cut = line.trial.fork(() -> operator.snapshot(operator.newKey(), Duration.ofHours(1)));
+    line.sim.runFor(Duration.ofSeconds(10));
+    disasters.restore(image);
+    line.killCoordinator();
+    line.sim.runFor(Duration.ofSeconds(30));
+    mend.run();
+    line.trial.finish("the cut", List.of(cut));
+    assertEquals(Line.LEADERS, line.list());
+  }
+}
