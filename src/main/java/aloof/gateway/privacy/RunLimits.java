@@ -105,10 +105,10 @@ public final class RunLimits implements DisclosureLog {
       List<Limit> limits,
       Optional<Allowance> allowance) {}
 
-  /** The first {@code length} candidates may leave once the batch is logged. */
   /** At 66 bytes each they fit a Raft entry of 12 MiB, and a whole list needs only one. */
   private static final int IDS_PER_ENTRY = Limits.MAX_TOP;
 
+  /** The first {@code length} candidates may leave once the batch is logged. */
   private record Clearance(int length, DisclosureCommand.Builder command) {}
 
   private final Disclosures disclosures;
