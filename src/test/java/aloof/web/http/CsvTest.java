@@ -1,10 +1,13 @@
 package aloof.web.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.SpreadsheetGuard;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,8 +29,6 @@ class CsvTest {
         "+1",
         "-1+2",
         "@SUM(A1)",
-        "\t=1",
-        "\r=1",
         " =1",
         "\uFF1D1",
         "'quoted",
@@ -54,7 +55,16 @@ class CsvTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"0", "-5", "12345678901", "bank-01", "T-17", "é, \"a\"\nb", "may be fraud"})
+      strings = {
+        "0",
+        "-5",
+        "12345678901",
+        "bank-01",
+        "T-17",
+        "é, \"a\"\nb",
+        "may be fraud",
+        "a; b-c"
+      })
   void otherTextIsLeftAlone(String text) {
     assertEquals(text, cell(text, true));
   }
@@ -62,5 +72,21 @@ class CsvTest {
   @Test
   void scoresKeepEveryBit() {
     assertEquals(0.1 + 0.2, Double.parseDouble(cell(0.1 + 0.2, true)));
+  }
+
+  @Test
+  void aFormulaIsGuardedWhereverAnotherSeparatorWouldBeginACell() {
+    Map.of(
+            "Shop;=1+1", "Shop;'=1+1",
+            "a; +1;\"@b", "a;' +1;'\"@b",
+            "a\r\n-1+2", "a\r\n'-1+2",
+            "\t=1", "'\t'=1",
+            "\r=1", "'\r'=1")
+        .forEach(
+            (text, guarded) -> {
+              assertEquals(guarded, cell(text, true));
+              assertEquals(text, cell(text, false));
+              assertTrue(SpreadsheetGuard.isGuarded(guarded), guarded);
+            });
   }
 }
