@@ -13,6 +13,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.cfg.EnumFeature;
@@ -46,17 +47,30 @@ public final class Json {
     return field.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
-  /** Refuses a record that lacks a required field. */
+  /** Refuses a record that lacks a required field, also in the items of its lists. */
   public static <T> T complete(T value) {
-    JsonNode present = MAPPER.valueToTree(value);
-    for (Field field : value.getClass().getDeclaredFields()) {
-      if (!Modifier.isStatic(field.getModifiers())
-          && !optional(field)
-          && !present.has(field.getName())) {
-        throw new Refusal("The field '" + field.getName() + "' is missing.");
+    requireFields(value.getClass(), MAPPER.valueToTree(value));
+    return value;
+  }
+
+  private static void requireFields(Class<?> type, JsonNode present) {
+    for (Field field : type.getDeclaredFields()) {
+      String name = field.getName();
+      if (!Modifier.isStatic(field.getModifiers()) && !optional(field) && !present.has(name)) {
+        throw new Refusal("The field '" + name + "' is missing.");
+      }
+      JavaType declared = MAPPER.constructType(field.getGenericType());
+      if (declared.isCollectionLikeType()) {
+        for (JsonNode item : present.path(name)) {
+          if (item.isNull()) {
+            throw new Refusal("The field '" + name + "' has a wrong value.");
+          }
+          if (declared.getContentType().isRecordType()) {
+            requireFields(declared.getContentType().getRawClass(), item);
+          }
+        }
       }
     }
-    return value;
   }
 
   /** Jackson's own messages quote the input and name classes, so they are not passed on. */

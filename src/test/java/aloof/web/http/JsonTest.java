@@ -31,4 +31,11 @@ class JsonTest {
         refusal("{'more': [{'verdict': 'bad_data'}]}"));
     assertEquals("The field 'top' has a wrong value.", refusal("{'top': 'many'}"));
   }
+
+  @Test
+  void theItemsOfAListAreCheckedToo() {
+    String body = "{'verdict': 'fraud', 'top': 1, 'more': [%s]}";
+    assertEquals("The field 'verdict' is missing.", refusal(body.formatted("{'top': 1}")));
+    assertEquals("The field 'more' has a wrong value.", refusal(body.formatted("null")));
+  }
 }
