@@ -139,8 +139,16 @@ final class UploadProcess {
   }
 
   private Outcome attempt(Job job) {
+    GrpcNetwork network;
     try {
-      return new Outcome(load(job), false, false, "", hasGrown());
+      network = network(job.identity());
+    } catch (Refusal e) {
+      // The request is sound, and another gateway may serve it.
+      return new Outcome(
+          null, false, false, "This gateway can't load now. " + e.getMessage(), false);
+    }
+    try {
+      return new Outcome(load(job, network), false, false, "", hasGrown());
     } catch (Refusal | Unavailable e) {
       return new Outcome(
           null,
@@ -188,10 +196,9 @@ final class UploadProcess {
         .replaceAll(name -> CaseFormat.LOWER_HYPHEN.to(CaseFormat.LOWER_CAMEL, name.group(1)));
   }
 
-  private Receipt.Json load(Job job) {
+  private static Receipt.Json load(Job job, GrpcNetwork network) {
     Options options = job.options();
     List<String> notes = Collections.synchronizedList(new ArrayList<>());
-    GrpcNetwork network = network(job.identity());
     try (var scheduler = new ThreadScheduler()) {
       var bank = new BankClient(job.members(), network, scheduler);
       Receipt receipt =

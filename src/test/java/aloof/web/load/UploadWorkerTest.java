@@ -139,6 +139,7 @@ class UploadWorkerTest {
       Outcome outcome = worker.run(Files.createFile(dir.resolve("file")), job);
       assertTrue(outcome.error().contains("missing.pem"), outcome.error());
       assertFalse(outcome.spent());
+      assertFalse(outcome.refused(), "The gateway is at fault, and another may serve the upload.");
       Eventually.holds("the worker has ended", () -> workersIn(dir).isEmpty());
     }
   }
