@@ -60,7 +60,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -178,7 +180,11 @@ public final class OpenIdProvider {
         userInfo(provider, tokens)
             .filter(info -> claims.getSubject().getValue().equals(info.getClaim("sub")))
             .ifPresent(
-                info -> info.toJSONObject().forEach((name, value) -> add(claims, name, value)));
+                info ->
+                    info.toJSONObject()
+                        .forEach(
+                            (name, value) ->
+                                claims.setClaim(name, filled(claims.getClaim(name), value))));
       }
       return claims;
     } catch (BadJOSEException e) {
@@ -201,10 +207,13 @@ public final class OpenIdProvider {
         .verify(claims.toJWTClaimsSet(), null);
   }
 
-  private static void add(ClaimsSet claims, String name, Object value) {
-    if (claims.getClaim(name) == null || List.of().equals(claims.getClaim(name))) {
-      claims.setClaim(name, value);
+  private static @Nullable Object filled(@Nullable Object claim, @Nullable Object info) {
+    if (claim instanceof Map<?, ?> known && info instanceof Map<?, ?> more) {
+      Map<Object, @Nullable Object> both = new HashMap<>(known);
+      more.forEach((name, value) -> both.put(name, filled(known.get(name), value)));
+      return both;
     }
+    return claim == null || List.of().equals(claim) ? info : claim;
   }
 
   /** Empty if the provider gives none, as AD FS doesn't. The ID token may well be enough. */

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,16 @@ record Person(String subject, String name, List<StaffRole> roles) {
   }
 
   static boolean lacksAny(ClaimsSet claims, OidcConfig config) {
-    return groups(claims, config).isEmpty() || claims.getClaim("name") == null;
+    return groups(claims, config).isEmpty()
+        || claims.getClaim("name") == null
+        || login(claims).isEmpty();
+  }
+
+  private static Optional<String> login(ClaimsSet claims) {
+    return Stream.of("preferred_username", "email", "upn", "unique_name")
+        .map(claims::getStringClaim)
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   /** Why these claims give a person no role, in words that tell her administrator what to mend. */
@@ -63,12 +73,7 @@ record Person(String subject, String name, List<StaffRole> roles) {
   static Person of(ClaimsSet claims, OidcConfig config) {
     String subject = claims.getStringClaim("sub");
     List<?> groups = groups(claims, config);
-    String login =
-        Stream.of("preferred_username", "email", "upn", "unique_name")
-            .map(claims::getStringClaim)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(subject);
+    String login = login(claims).orElse(subject);
     // Verdicts go by this name, and two colleagues may have the same one.
     String full = claims.getStringClaim("name");
     String name = full == null ? login : full + " (" + login + ")";

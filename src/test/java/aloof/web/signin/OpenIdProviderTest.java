@@ -238,4 +238,20 @@ class OpenIdProviderTest {
     Files.writeString(folder.resolve("secret"), secret);
     assertEquals("Tess (u1)", signIn(NAMED).name());
   }
+
+  @Test
+  void userInfoFillsGapsWithinAClaim() {
+    config = config.toBuilder().setGroupsClaim("access.aloof.roles").build();
+    var roles = Map.of("roles", List.of("fraud"));
+    userInfo = response -> json(response, Map.of("sub", "u1", "access", Map.of("aloof", roles)));
+    assertEquals(analyst("u1"), signIn(Map.of("access", Map.of("mail", roles))));
+    var others = Map.of("aloof", Map.of("roles", List.of("guests")));
+    assertEquals(List.of(), signIn(Map.of("access", others)).roles());
+  }
+
+  @Test
+  void userInfoIsAskedForALoginToo() {
+    userInfo = response -> json(response, Map.of("sub", "u1", "preferred_username", "tess"));
+    assertEquals(analyst("Tess (tess)"), signIn(Map.of("name", "Tess", "groups", "fraud")));
+  }
 }
