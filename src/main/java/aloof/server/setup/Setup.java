@@ -211,6 +211,10 @@ public final class Setup {
           .addAllJoiners(all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
     }
     recordTraffic(!config.getRecordTraffic().isEmpty(), cluster, entry, config);
+    Path issued = layout.https(all.getFirst().getName()).certificate();
+    if (config.getHttps().getCertificate().equals(issued.getFileName().toString())) {
+      config.getHttpsBuilder().clearCertificate();
+    }
     writeConfig(entry, config);
   }
 
@@ -303,7 +307,8 @@ public final class Setup {
         .setKey(own.key().getFileName().toString())
         .setRack(entry.getRack())
         .setData("../data/" + entry.getName());
-    if (config.hasHttps()) {
+    // One that is named by now is the bank's own, which its browsers expect.
+    if (config.hasHttps() && config.getHttps().getCertificate().isEmpty()) {
       serveHttps(entry, config);
     }
     Configs.write(layout.config(entry.getName()), config.build());

@@ -310,4 +310,16 @@ class SetupTest {
     DataFolder.claim(temp, "north-node-01");
     refused("another process's data", () -> DataFolder.claim(temp, "north-node-02"));
   }
+
+  @Test
+  void anAddedNodeKeepsTheBanksOwnHttpsCertificate() throws IOException {
+    FolderPaths layout = trial();
+    var first = config(layout, "south-node-01").toBuilder();
+    first.getHttpsBuilder().setCertificate("/etc/ssl/south.pem").setKey("/etc/ssl/south.key");
+    Configs.write(layout.config("south-node-01"), first.build());
+    new Setup(layout.dir()).add(new Machine("south", "s2", 8400));
+    assertEquals(
+        first.getHttps().toBuilder().setPort(8402).build(),
+        config(layout, "south-node-02").getHttps());
+  }
 }
