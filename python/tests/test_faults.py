@@ -185,3 +185,10 @@ def test_a_lost_own_list_draws_a_warning(connect: Connect) -> None:
         bank.outliers()
     with pytest.warns(UserWarning, match=lacks):
         bank.cases("merchant")
+
+
+@pytest.mark.parametrize("cells", [[1, "n/a"], ["n/a", 1.5], [2**70, 1], [1j, 2j]])
+def test_a_column_that_arrow_cannot_hold_is_refused(connect: Connect, cells: list[object]) -> None:
+    frame = pd.DataFrame({"id": ["a", "b"], "remark": pd.Series(cells)})
+    with pytest.raises(aloof.Refused, match="remark"):
+        connect(lambda _: ok()).load(frame)

@@ -9,7 +9,10 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from aloof._http import Refused
+
 TIME = "datetime64[ms, UTC]"
+_UNFIT = (ValueError, TypeError, NotImplementedError, OverflowError)
 
 Json = dict[str, Any]
 
@@ -69,7 +72,21 @@ def parquet(frame: pd.DataFrame) -> bytes:
     for name, column in flat.items():
         if _mixes_times(column):
             flat[name] = column.astype(object).map(str, na_action="ignore")
-    return flat.to_parquet(index=False)
+    try:
+        return flat.to_parquet(index=False)
+    except _UNFIT as cause:
+        # As text, 1.234 beside "1,5" could be read with the wrong decimal mark.
+        unfit = ", ".join(str(name) for name, column in flat.items() if not _fits(column))
+        advice = f"Give the cells of {unfit} one type, such as text, or leave that out."
+        raise Refused(advice if unfit else str(cause)) from cause
+
+
+def _fits(column: "pd.Series[Any]") -> bool:
+    try:
+        column.to_frame("cells").to_parquet(index=False)
+    except _UNFIT:
+        return False
+    return True
 
 
 def _mixes_times(column: "pd.Series[Any]") -> bool:
