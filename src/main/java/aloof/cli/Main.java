@@ -65,6 +65,8 @@ public final class Main {
                 type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
+    // An id or a key may begin with @, and must not be taken for a file of arguments.
+    line.setExpandAtFiles(false);
     line.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
     line.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, new CommandGroups());
     line.setExecutionExceptionHandler(

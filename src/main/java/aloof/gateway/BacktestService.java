@@ -18,6 +18,7 @@ import aloof.storage.load.StoredRecords;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -138,13 +139,20 @@ public final class BacktestService {
     return backtest.replay(nights, request.getQuestionsList(), known);
   }
 
-  private static long endOfLastDay(StoredRecords records) {
+  private long endOfLastDay(StoredRecords records) {
     List<StoredRecords.Day> days = records.countByDay(ZoneOffset.UTC).days();
     if (days.isEmpty()) {
       throw new Refusal(
           "Nights can only be replayed on records that were loaded with --time-column.");
     }
-    return days.getLast().day().plusDays(1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+    LocalDate last = days.getLast().day();
+    // Local times that were loaded as UTC can be a day ahead.
+    if (last.isAfter(LocalDate.ofInstant(scheduler.now(), ZoneOffset.UTC).plusDays(1))) {
+      throw new Refusal(
+          "The newest record is dated %s, which is yet to come. Say with --until when the last replayed day ends."
+              .formatted(last));
+    }
+    return last.plusDays(1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
   }
 
   private static void refuse(Misfits misfits, List<String> added) {

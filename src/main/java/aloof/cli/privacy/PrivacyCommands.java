@@ -2,6 +2,7 @@ package aloof.cli.privacy;
 
 import aloof.cli.common.ClusterOption;
 import aloof.cli.common.Text;
+import aloof.cli.common.VerbatimWord;
 import aloof.gateway.privacy.DisclosureReports;
 import aloof.gateway.privacy.DisclosureService;
 import aloof.gateway.privacy.ReportRow;
@@ -67,7 +68,11 @@ public final class PrivacyCommands {
     @Option(names = "--run", paramLabel = "ID", description = "The records that left in this run.")
     @Nullable Long run;
 
-    @Option(names = "--id", paramLabel = "ID", description = "Each time that this record left.")
+    @Option(
+        names = "--id",
+        parameterConsumer = VerbatimWord.class,
+        paramLabel = "ID",
+        description = "Each time that this record left.")
     @Nullable String id;
 
     @ArgGroup(

@@ -3,6 +3,7 @@ package aloof.cli.run;
 import aloof.cli.common.ClusterOption;
 import aloof.cli.common.Span;
 import aloof.cli.common.Text;
+import aloof.cli.common.VerbatimWord;
 import aloof.gateway.ScoreClient;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
@@ -29,7 +30,12 @@ final class ScoreCommand implements Callable<Integer> {
   @Option(names = "--bank", required = true, paramLabel = "NAME", description = "Your bank.")
   String bank = "";
 
-  @Option(names = "--id", required = true, paramLabel = "ID", description = "The record's id.")
+  @Option(
+      names = "--id",
+      parameterConsumer = VerbatimWord.class,
+      required = true,
+      paramLabel = "ID",
+      description = "The record's id.")
   String id = "";
 
   @Option(names = "--snapshot", paramLabel = "V", description = "Default: cut a new one.")

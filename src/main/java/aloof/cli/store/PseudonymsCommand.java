@@ -1,6 +1,7 @@
 package aloof.cli.store;
 
 import aloof.cli.common.Text;
+import aloof.cli.common.VerbatimWord;
 import aloof.model.Pseudonyms;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -19,10 +20,18 @@ final class PseudonymsCommand extends BankCommand {
   @Option(names = "--on", description = "Turn them on for good. Only before the first load.")
   boolean on;
 
-  @Option(names = "--of", paramLabel = "ID", description = "Print the id that other sites see.")
+  @Option(
+      names = "--of",
+      parameterConsumer = VerbatimWord.class,
+      paramLabel = "ID",
+      description = "Print the id that other sites see.")
   @Nullable String own;
 
-  @Option(names = "--reveal", paramLabel = "PSEUDONYM", description = "Print the bank's own id.")
+  @Option(
+      names = "--reveal",
+      parameterConsumer = VerbatimWord.class,
+      paramLabel = "PSEUDONYM",
+      description = "Print the bank's own id.")
   @Nullable String pseudonym;
 
   @Override

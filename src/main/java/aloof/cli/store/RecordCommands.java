@@ -1,6 +1,7 @@
 package aloof.cli.store;
 
 import aloof.cli.common.Text;
+import aloof.cli.common.VerbatimWord;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.server.setup.ClusterFolder;
@@ -62,7 +63,12 @@ final class RecordCommands {
       name = "record",
       description = "Prints one of a bank's stored records, with its values as they were given.")
   static final class Fetch extends Reading {
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The record's id.")
+    @Option(
+        names = "--id",
+        parameterConsumer = VerbatimWord.class,
+        required = true,
+        paramLabel = "ID",
+        description = "The record's id.")
     String id = "";
 
     @Override

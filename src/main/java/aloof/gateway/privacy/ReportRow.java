@@ -31,6 +31,8 @@ public record ReportRow(
     String method,
     @Nullable Instant since,
     @Nullable Instant until,
+    @Nullable Integer perBank,
+    @Nullable Instant neighborsBefore,
     @JsonPropertyDescription("Asks for what follows all rows with this cursor.") String cursor) {
 
   /** A page of the report. */
@@ -79,6 +81,8 @@ public record ReportRow(
         RunJson.word(asked.getMethod()),
         TimeWindows.since(asked.getWindow()),
         TimeWindows.until(asked.getWindow()),
+        asked.getPerBank() == 0 ? null : asked.getPerBank(),
+        asked.hasNeighborsBefore() ? Instant.ofEpochMilli(asked.getNeighborsBefore()) : null,
         part.getCursor());
   }
 }

@@ -25,6 +25,8 @@ public final class ReportCsv {
           new Column<>("method", ReportRow::method),
           new Column<>("since", ReportRow::since),
           new Column<>("until", ReportRow::until),
+          new Column<>("perBank", ReportRow::perBank),
+          new Column<>("neighborsBefore", ReportRow::neighborsBefore),
           // Not a user's text, and it must be given back as it is.
           new Column<>("cursor", row -> CharBuffer.wrap(row.cursor())));
 

@@ -12,6 +12,7 @@ import aloof.model.TimeWindows;
 import aloof.proto.Question;
 import aloof.sim.Pool;
 import aloof.testing.Aloof;
+import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import aloof.web.Http;
@@ -295,6 +296,47 @@ class ListsTest {
         assertEquals(shared, traffic.contains(own.get(i).id().bytes().toString(ISO_8859_1)));
       }
       assertEquals(3, http.get("/v1/results/" + id + "/review").ok().path("total").asInt());
+    }
+  }
+
+  @Test
+  void theDatedReportHasAllOfAQuestion() {
+    String run =
+        ask("dated", "day:top=5,per-bank=3,neighbors-before=2026-03-04," + LAST_DAY)
+            .ok()
+            .json()
+            .path("run")
+            .asString();
+    Eventually.holds(
+        "the run's rows",
+        () ->
+            cluster
+                .run("disclosures", "--bank", "bank-01", "--since", "2026-01-01", "--plain")
+                .ok()
+                .out()
+                .lines()
+                .anyMatch(
+                    row -> row.matches(".*,operator," + run + ",.*,3,2026-03-04T00:00:00Z,.*")));
+  }
+
+  @Test
+  void anIdMayLookLikeAnOption() {
+    for (String id : List.of("-hV", "@@1")) {
+      Result asked = cluster.run("pseudonyms", "--bank", "bank-01", "--reveal", id).exits(2);
+      assertTrue(asked.err().contains("integer") && !asked.err().contains("Usage"), asked::err);
+    }
+  }
+
+  @Test
+  void aRecordFromTheFutureDoesNotMoveAReplay(@TempDir Path folder) throws IOException {
+    Path typo =
+        Files.writeString(folder.resolve("a.csv"), "id,f0,f1,at\n1,0,0,2962-03-01T00:00Z\n");
+    cluster.run("ingest", "--bank", "bank-01", "--time-column", "at", "--key", "typo", typo).ok();
+    try {
+      Result replay = cluster.run("backtest", "--bank", "bank-01", "--question", "day:days=1");
+      assertTrue(replay.exits(2).err().matches("(?s).*2962-03-01.*--until.*"), replay::err);
+    } finally {
+      cluster.run("undo", "--bank", "bank-01", "--key", "typo").ok();
     }
   }
 
