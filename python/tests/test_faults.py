@@ -192,3 +192,27 @@ def test_a_column_that_arrow_cannot_hold_is_refused(connect: Connect, cells: lis
     frame = pd.DataFrame({"id": ["a", "b"], "remark": pd.Series(cells)})
     with pytest.raises(aloof.Refused, match="remark"):
         connect(lambda _: ok()).load(frame)
+
+
+def test_a_run_outlasts_a_gateway_that_has_yet_to_hear_of_it(connect: Connect) -> None:
+    answers = [ok(run="7", status="committed"), httpx.Response(404), ok(run="7", status="running")]
+    assert connect(lambda _: answers.pop()).run() == "7"
+
+
+def test_a_run_that_has_started_is_not_refused(connect: Connect) -> None:
+    answers = [httpx.Response(401), ok(run="7", status="running")]
+    with pytest.raises(aloof.Unavailable, match="Run 7"):
+        connect(lambda _: answers.pop()).run()
+
+
+def test_no_client_waits_for_anothers_schema(connect: Connect) -> None:
+    """Python 3.11's cached_property has one lock for all objects, which a fork would copy."""
+    together = threading.Barrier(2, timeout=30)
+
+    def gateway(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/schema":
+            together.wait()
+        return ok(verdicts=[])
+
+    with ThreadPoolExecutor(2) as threads:
+        assert all(each.empty for each in threads.map(lambda _: connect(gateway).verdicts(), "ab"))

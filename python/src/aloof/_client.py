@@ -6,7 +6,6 @@ import time
 import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
 from http import HTTPStatus
 from typing import Any, Literal, Required, Self, TypedDict
 from urllib.parse import quote
@@ -63,6 +62,7 @@ class Client:
             raise ValueError("Give a token, or set ALOOF_TOKEN.")
         origins = [gateways] if isinstance(gateways, str) else gateways
         self._gateways = Gateways(origins, token, ca, patience)
+        self._ids = ""
 
     def __enter__(self) -> Self:
         return self
@@ -124,7 +124,11 @@ class Client:
         run = self._gateways.call("POST", "/v1/runs", {"key": uuid.uuid4().hex}, json=body)
         while run["status"] == "running":
             time.sleep(_POLL_SECONDS)
-            run = self._gateways.call("GET", f"/v1/runs/{run['run']}")
+            try:
+                run = self._gateways.call("GET", f"/v1/runs/{run['run']}", exists=True)
+            except AloofError as cause:
+                lost = f"Run {run['run']} has started, but can't be followed. {cause}"
+                raise Unavailable(lost, cause.status) from cause
         if run["status"] != "committed":
             raise AloofError(f"Run {run['run']} is {run['status']}. {run.get('reason', '')}")
         return str(run["run"])
@@ -280,9 +284,11 @@ class Client:
             if_match=case["etag"],
         )
 
-    @cached_property
+    @property
     def _id_type(self) -> str:
-        return "int64" if self.schema()["ids"] == "integer" else "string"
+        # Python 3.11's cached_property takes a lock, which a forked process may find held for good.
+        self._ids = self._ids or self.schema()["ids"]
+        return "int64" if self._ids == "integer" else "string"
 
     def _etag(self) -> str:
         return str(self._gateways.call("GET", "/v1/loads", {"limit": 1})["etag"])

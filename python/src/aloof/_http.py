@@ -81,8 +81,12 @@ class Gateways:
         json: Mapping[str, Any] | None = None,
         file: bytes | None = None,
         if_match: object = None,
+        exists: bool = False,
     ) -> Any:
-        """Returns the answer's JSON. Every try has the same key and etag, so it acts only once."""
+        """Returns the answer's JSON. Every try has the same key and etag, so it acts only once.
+
+        Of what `exists`, a gateway that can't find it has only yet to hear.
+        """
         give_up_at = None
         at = self._first
         may_have_acted = False
@@ -109,6 +113,8 @@ class Gateways:
                 if answer.is_success:
                     return answer.json()
                 error = _error(answer)
+                if exists and error.status == httpx.codes.NOT_FOUND:
+                    error = Unavailable(str(error), error.status)
                 if isinstance(error, Refused) and may_have_acted and _hides_a_change(answer):
                     doubt = "An earlier try got no answer and may have acted. The next was refused."
                     raise Unavailable(f"{doubt} {error}", error.status) from error
