@@ -28,9 +28,10 @@ const attributeColumn = (name: string, index: number): Column<Row> => [
 ];
 
 /** Past the shared list, a record has a rank only among its own bank's. */
-function rankOf({ rank, bankRank, previousRank, previousBankRank = 0 }: Row) {
+function rankOf({ change, rank, bankRank, previousRank, previousBankRank = 0 }: Row) {
   if (rank) return count(rank);
-  if (bankRank) return <small title="Its rank in your bank’s own list">own {count(bankRank)}</small>;
+  if (bankRank && change !== 'dropped')
+    return <small title="Its rank in your bank’s own list">own {count(bankRank)}</small>;
   return <small>was {previousRank ? count(previousRank) : `own ${count(previousBankRank)}`}</small>;
 }
 

@@ -12,8 +12,8 @@ export const PAGE = 100;
 const RETRY_MS = 1000;
 
 /** The rest of the bank's own list follows the shared one, and dropped records come after all listed ones. */
-function order({ rank, bankRank, previousRank, previousBankRank = 0 }: Row) {
-  if (rank || bankRank) return rank ?? 1e6 + (bankRank ?? 0);
+function order({ change, rank, bankRank, previousRank, previousBankRank = 0 }: Row) {
+  if (change !== 'dropped') return rank ?? 1e6 + (bankRank ?? 0);
   return previousRank ? 2e6 + previousRank : 3e6 + previousBankRank;
 }
 

@@ -35,9 +35,4 @@ record Ranks(
   @Nullable Integer pooledBefore(@Nullable Integer place) {
     return place != null && place <= sharedBefore ? place : null;
   }
-
-  /** Whether a line is in the shared list, or has dropped out of it. */
-  boolean isShared(Comparison.Line line) {
-    return (line.rank() == null ? pooledBefore(line.previousRank()) : pooled(line.rank())) != null;
-  }
 }

@@ -235,7 +235,7 @@ public final class ReviewApi {
     ReviewFilter filter = ReviewFilter.of(call, list, reviews);
     Optional<RecordId> from = call.text(FROM).map(gateway.schema()::parseId);
     List<Line> passing = filter.passing(list, reviews);
-    List<Line> own = list.lines().stream().filter(line -> reviews.own(line.entry())).toList();
+    List<Line> own = filter.lines(list).stream().filter(line -> reviews.own(line.entry())).toList();
     List<Line> walk = call.flag(BACKWARD) ? own.reversed() : own;
     int start = Iterables.indexOf(walk, line -> from.equals(Optional.of(line.entry().id())));
     List<String> absent = absentBanks(list);

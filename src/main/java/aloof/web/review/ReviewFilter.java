@@ -108,12 +108,16 @@ record ReviewFilter(
     return new ReviewFilter(bank, change, verdict, match, true);
   }
 
+  /** The lines that it chooses from. */
+  List<Line> lines(Compared list) {
+    return ownList ? list.lines() : list.sharedLines();
+  }
+
   /** The lines that pass the filters other than {@link #change}. */
   List<Line> counted(Compared list, Reviews reviews) {
     Map<RecordId, Details> stored = match.isEmpty() ? Map.of() : reviews.requireDetails(list);
-    return list.lines().stream()
+    return lines(list).stream()
         .filter(line -> counts(line, reviews))
-        .filter(line -> ownList || list.ranks().isShared(line))
         .filter(
             line ->
                 match.isEmpty()

@@ -45,12 +45,15 @@ public final class Reviews {
   /**
    * A list beside the one it is compared with. In both, the rest of the bank's own list follows the
    * shared one, and the lines' ranks count on through it.
+   *
+   * @param sharedLines compare the shared lists alone
    */
   record Compared(
       Key key,
       RunRecord run,
       @Nullable RunRecord previous,
       List<Line> lines,
+      List<Line> sharedLines,
       double cutoff,
       Ranks ranks) {
     long snapshot() {
@@ -151,18 +154,25 @@ public final class Reviews {
     List<Entry> before = previous == null ? List.of() : gateway.list(previous);
     List<Entry> own = ownList(run);
     List<Entry> ownBefore = previous == null ? List.of() : ownList(previous);
-    List<String> covered = Coverage.banks(run);
+    List<Line> shared = lines(run, list, before);
     return new Compared(
         key,
         run,
         previous,
-        Comparison.lines(joined(list, own), previous == null ? null : joined(before, ownBefore))
-            .stream()
-            // An absent bank's records were not looked at, so they have not dropped.
-            .filter(line -> covered.contains(line.entry().bank()))
-            .toList(),
+        own.isEmpty() && ownBefore.isEmpty()
+            ? shared
+            : lines(run, joined(list, own), joined(before, ownBefore)),
+        shared,
         list.isEmpty() ? 0 : list.getLast().score(),
         Ranks.of(list, before, own, ownBefore));
+  }
+
+  /** An absent bank's records were not looked at, so they have not dropped. */
+  private static List<Line> lines(RunRecord run, List<Entry> list, List<Entry> before) {
+    List<String> covered = Coverage.banks(run);
+    return Comparison.lines(list, before).stream()
+        .filter(line -> covered.contains(line.entry().bank()))
+        .toList();
   }
 
   private List<Entry> ownList(RunRecord run) {

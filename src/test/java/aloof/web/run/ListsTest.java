@@ -300,6 +300,25 @@ class ListsTest {
   }
 
   @Test
+  void withoutAFilterOnlyTheSharedListsAreCompared() {
+    JsonNode longer = cluster.run("run", "--top", 6, "--per-bank", 9, "--json").ok().json();
+    JsonNode shorter = cluster.run("run", "--top", 2, "--per-bank", 9, "--json").ok().json();
+    Entry third = entries(longer).get(2);
+    Http http = Http.admin(cluster, third.bank());
+    String review = "/v1/results/%s/review?since=%s&change=";
+    String down = review.formatted(shorter.path("run").asString(), longer.path("run").asString());
+    String up = review.formatted(longer.path("run").asString(), shorter.path("run").asString());
+    List<String> between = longer.path("outliers").findValuesAsString("id").subList(2, 6);
+
+    assertEquals(between, http.get(down + "dropped").ok().path("rows").findValuesAsString("id"));
+    assertEquals(between, http.get(up + "new").ok().path("rows").findValuesAsString("id"));
+    assertEquals(
+        between.getFirst(),
+        http.get(down.replace("review", "next") + "dropped").ok().at("/row/id").asString());
+    assertEquals(0, http.get(down + "dropped&bank=" + third.bank()).ok().path("total").asInt());
+  }
+
+  @Test
   void theDatedReportHasAllOfAQuestion() {
     String run =
         ask("dated", "day:top=5,per-bank=3,neighbors-before=2026-03-04," + LAST_DAY)
