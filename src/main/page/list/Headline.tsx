@@ -81,7 +81,8 @@ export function Notices({
       )}
       {shown?.unlistedSince && (
         <Notice tone="warn" title="Some hours before this list are in none of the schedule’s.">
-          A night failed or was not scheduled. The operator can run the events from {shown.unlistedSince} to {shown.since}.
+          A night failed or was not scheduled. The operator can run the events from {shown.unlistedSince} to{' '}
+          {shown.since}.
         </Notice>
       )}
       {shown?.shrunkBanks && (
