@@ -1,5 +1,7 @@
 package aloof.sim;
 
+import java.util.function.Consumer;
+import aloof.proto.FromBank;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -250,5 +252,23 @@ class RestoredLedgerTest {
     bank.gateways
         .values()
         .forEach(each -> assertTrue(each.schema().pseudonyms().cameAfter(listed)));
+  }
+
+  @Test
+  void aRestoredLedgerCallsNoBankLinkedBeforeItHasJudgedIt() {
+    var _ = disasters.takeImage();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    line.world.taps.add(
+        new World.Tap() {
+          @Override
+          public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+            if (!site.equals(bank) || !message.hasReport()) {
+              coordinator.accept(message);
+            }
+          }
+        });
+    restore(backup);
+    assertEquals(
+        List.of(bank.name), line.obtain(line.trial.analyst.client()::overview).getUnreachableList());
   }
 }
