@@ -15,6 +15,11 @@ Testers that were models left these without a script. A model read the code for 
 | After a rebuild from a bank's old copy, the advice is a restore or `accept-loss`, and not a take-over | A rebuild now refuses replaced machines if any bank knows of the take-over. If none does, the bank is rightly behind, and the manual names the take-over. The message is unchanged, since it is part of the replayed status |
 | `aloof banks` says `AWAY` while the waiting copy says `CLOSED` | No fault, by reading: the first is about the copy that the ledger holds to be live |
 | A change of policy at emptied machines leaves the restored bank with some defaults | Not run. By reading, recovery only ever tightens, as the manual says |
+| `aloof banks` calls a bank linked a moment before a restored ledger finds it behind | Fixed: it is `AWAY` until its report is judged (`RestoredLedgerTest.aRestoredLedgerCallsNoBankLinkedBeforeItHasJudgedIt`) |
+| A run that waits at the emptied hub stops a rebuild | It must, since the ledger can't tell that it was emptied. The refusal now names `aloof cancel`, and the runbook pauses the operator's jobs |
+| An emptied bank shows pseudonyms as its ids until it is restored | It has no key, and the manual says so. Unchanged |
+| An emptied, unlinked bank takes a restore from a revoked backup key | Open, by reading. It can't know of the revocation. The result answers nobody until the operator lets it take over |
+| A drill's run fails under a tight budget or cap of the backup | Not run. The drill's own folder can change the policy |
 | `drill --hosts` | Not run |
 
 The simulation now restores the ledger from backups, under load and after changes of schema, with up to seven banks (`.ci/simulate FIRST COUNT THREADS restores`). Seeds 0 to 50 passed. In the first eight, one showed that a retired snapshot of a forgotten schema has no version to name. Its list now takes the names of the one in force, and has no values anyway.

@@ -356,6 +356,14 @@ final class BankSession {
     return open != null && open.hello.getWaiting() && open.revision < open.welcomed;
   }
 
+  /** Until its report, a restored ledger can't tell whether the bank is behind. */
+  boolean isUnjudged() {
+    Session open = open();
+    return open != null
+        && open.progress.welcome().getIncarnations().hasAwaited()
+        && !open.progress.isChecked();
+  }
+
   /** Whether the bank is linked and its copy of the history lacks this revision. */
   boolean lags(long revision) {
     Session open = open();

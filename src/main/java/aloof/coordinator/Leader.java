@@ -60,7 +60,7 @@ final class Leader {
 
   List<String> unreachable() {
     return lines(lead.ledger.members().names()).stream()
-        .filter(line -> !line.isLinked() || line.isStillClosed())
+        .filter(line -> !line.isLinked() || line.isStillClosed() || line.isUnjudged())
         .map(BankSession::bank)
         .toList();
   }

@@ -293,7 +293,9 @@ final class RequestHandler {
   }
 
   private ConsortiumOverview overview() {
-    // First, so that a change that builds on the settings never names a later version than theirs.
+    // Before the status, which says of a linked bank whether it is behind.
+    List<String> unreachable = leader.unreachable();
+    // Before the settings, so that a change to them never names a later version than theirs.
     ConsortiumStatus status = lead.history.status();
     LedgerSettings settings = ledger.settings();
     ConsortiumOverview.Builder overview = ConsortiumOverview.newBuilder();
@@ -303,7 +305,7 @@ final class RequestHandler {
     return overview
         .setLeader(coordinator)
         .addAllBanks(ledger.members().names())
-        .addAllUnreachable(leader.unreachable())
+        .addAllUnreachable(unreachable)
         .setSettings(settings)
         .setFoundingSchema(ledger.schema())
         .setStatus(status)

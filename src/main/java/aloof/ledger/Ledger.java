@@ -891,7 +891,7 @@ public final class Ledger implements StateMachine {
   public synchronized void requireEmpty() {
     if (!history.running().isEmpty() || history.hasCutSnapshot()) {
       throw new Refusal(
-          "This ledger holds snapshots or a running run. Only coordinators that were emptied can be restored.");
+          "This ledger holds snapshots or a running run. Only coordinators that were emptied can be restored. If these were, end the run with aloof cancel.");
     }
   }
 
