@@ -1,7 +1,5 @@
 package aloof.sim;
 
-import java.util.function.Consumer;
-import aloof.proto.FromBank;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +10,7 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
+import aloof.proto.FromBank;
 import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -269,6 +269,7 @@ class RestoredLedgerTest {
         });
     restore(backup);
     assertEquals(
-        List.of(bank.name), line.obtain(line.trial.analyst.client()::overview).getUnreachableList());
+        List.of(bank.name),
+        line.obtain(line.trial.analyst.client()::overview).getUnreachableList());
   }
 }
