@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import com.google.common.base.Suppliers;
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogQuery;
@@ -296,15 +297,19 @@ public final class BankCaller {
     return bestFirst(order, down);
   }
 
+  /**
+   * Patience counts from the first failure. A new process on a crowded core can spend all of it on
+   * its own side of the first handshake, which the members then give up.
+   */
   private <R> R askMembers(Duration headStart, Function<String, CompletableFuture<R>> call) {
-    long start = scheduler.nanos();
+    Supplier<Long> firstFailure = Suppliers.memoize(scheduler::nanos);
     Supplier<List<String>> order =
         () -> doubtfulLast(doubtfulLast(members(), this::lags), this::suspected);
     return new Failover<>(scheduler, order, headStart, RETRY_PAUSE)
         .ask(
             call,
             failure -> {
-              if (scheduler.nanos() - start > PATIENCE.toNanos()) {
+              if (scheduler.nanos() - firstFailure.get() > PATIENCE.toNanos()) {
                 throw new Unavailable(
                     "The bank's catalog can't be reached: " + failure.getMessage(), failure);
               }

@@ -1,5 +1,9 @@
 package aloof.storage.catalog;
 
+import com.google.protobuf.Message;
+import aloof.model.Unavailable;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -61,6 +65,30 @@ class BankCallerTest {
         .limit(count)
         .map(put -> loader.fork("put", () -> peers.put("node", put, () -> false)))
         .toList();
+  }
+
+  @Test
+  void aCallerThatWasSlowToMakeItsFirstTryGetsAnother() {
+    var direct = network.attach(loader, "slow", new Caller(Role.CLIENT, "bank", "slow"));
+    Network starting =
+        new Network() {
+          private boolean started;
+
+          @Override
+          public <Q extends Message, R extends Message> CompletableFuture<R> call(
+              String address, Method<Q, R> method, Q request, Duration timeout) {
+            if (started) {
+              return direct.call(address, method, request, timeout);
+            }
+            loader.sleep(BankCaller.PATIENCE.plusSeconds(1));
+            started = true;
+            return CompletableFuture.failedFuture(new Unavailable("The handshake timed out."));
+          }
+        };
+    var slow = new BankCaller(() -> List.of("node"), starting, loader);
+    var answer = loader.fork("ask", () -> slow.askCatalog(BankCalls.PING, BankCalls.VOID));
+    sim.runFor(Duration.ofMinutes(1));
+    assertEquals(BankCalls.VOID, answer.getNow(null));
   }
 
   @Test
