@@ -1,6 +1,5 @@
 package aloof.storage.catalog;
 
-import com.google.common.base.Suppliers;
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogQuery;
@@ -14,6 +13,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayList;

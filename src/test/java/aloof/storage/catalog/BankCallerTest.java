@@ -1,13 +1,10 @@
 package aloof.storage.catalog;
 
-import com.google.protobuf.Message;
-import aloof.model.Unavailable;
-import aloof.rpc.Method;
-import aloof.rpc.Network;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Unavailable;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
@@ -16,10 +13,13 @@ import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
 import aloof.proto.RoomReply;
 import aloof.rpc.Caller;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.sim.SimNetwork;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
+import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
