@@ -23,7 +23,7 @@ Reviewers of 0.5.0, all models, had read these in the code, or the journal had a
 | ISO 8601 without separators or minutes, and 24:00 | Fixed: `RareSpellingsTest`, which failed first |
 | A dry run ignores `--key` | [Fixed](bugs/clients-dry-run-ignores-key.md) |
 | A killed loader leaves its draft | [Fixed](bugs/clients-killed-load-leaves-draft.md) |
-| An attribute that a version adds is not stored before it is in force | Open, and not tried |
+| An attribute that a version adds is not stored before it is in force | Left, by reading. A record keeps the attributes that it was loaded with, as the manual says, and the load notes that it ignores the column |
 | Versions in binary, in hex, of 35 digits, or of the type `pg_lsn` | Left refused. They are beyond the manual's versions, and a stamp holds 28 digits |
 | `2.345678E7` is taken for a rounded version | Fixed: `TimesAsVersionsTest` |
 | Python's `9007199254740992.0` passes as a version in CSV | Found by `CellsTest`, and fixed |

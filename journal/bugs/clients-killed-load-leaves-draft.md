@@ -10,4 +10,4 @@
 
 **Test** `FoldersTest.aKilledLoadsDraftOfRejectsIsNoData` and `RejectsFileTest.aLoaderThatIsKilledHasNoFileToLeave`, which failed before the fix.
 
-**Cost** The rejects are written twice. A SIGKILL during that copy still leaves the draft.
+**Cost** The rejects are written twice. A SIGKILL during that copy still leaves the draft. The tester's script waits for a draft to appear, and so can no longer tell.
