@@ -13,7 +13,7 @@ Reviewers of 0.5.0, all models, had read these in the code, or the journal had a
 | `deleted_at` of 0 or the year 1 deletes | [Fixed](bugs/sources-zero-date-deletes-live-rows.md) |
 | A flag of 1.0 or 0.0 is a bad row | Fixed: `RareSpellingsTest`, which failed first |
 | A rounded attribute outside CSV | [Fixed](bugs/sources-rounded-attribute-merges-cards.md) |
-| The attribute `5411.0` in CSV is another case than `5411` | Open. Text is stored as it is, and respelling it would split the stored cases from their verdicts |
+| The attribute `5411.0` in CSV is another case than `5411` | [Open](bugs/loads-float-code-is-another-case.md). Text is stored as it is, and respelling it would split the stored cases from their verdicts |
 | Text ids such as `1e+05` | Fixed with those attributes |
 | Guarded card numbers under `--verbatim-ids` | [Fixed](bugs/sources-formula-guarded-card-ids-leak.md), and [beside letters](bugs/loads-card-numbers-beside-letters.md) |
 | Stamps keep the id under `--watermark id` | Fixed: see `Stamp.against` |

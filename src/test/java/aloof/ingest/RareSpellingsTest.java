@@ -1,5 +1,8 @@
 package aloof.ingest;
 
+import aloof.model.Attributes;
+import aloof.model.Schema;
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -65,5 +68,24 @@ class RareSpellingsTest {
     Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));
     Files.writeString(file, "id,a,b\n\"1\",\"2\",\"3\",\n");
     assertEquals(List.of("1:[2.0, 3.0]"), Scanned.of(Scanned.AB, file).rows);
+  }
+
+  @Test
+  @KnownBug("clients-r-row-names-shift-cells")
+  void rowNamesWithoutQuotesAreSeenBeforeAnEmptyFeature(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b\n1,1001,1.5,\n2,1002,3,\n");
+    Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));
+  }
+
+  @Test
+  @KnownBug("loads-float-code-is-another-case")
+  void aCodeThatPandasWroteAsAFloatIsTheSameAttribute(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b,mcc\n1,1,1,5411.0\n");
+    var schema = new Schema(Scanned.AB.features(), false, List.of("mcc"));
+    try (var scan = new Scan(schema, false, LoadOptions.INGEST, _ -> {})) {
+      scan.read(
+          new InputFiles(List.of(file)),
+          row -> assertEquals("5411", Attributes.decode(List.of("mcc"), row.attributes(0)).get("mcc")));
+    }
   }
 }
