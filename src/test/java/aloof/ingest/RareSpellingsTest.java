@@ -1,15 +1,15 @@
 package aloof.ingest;
 
-import aloof.model.Attributes;
-import aloof.model.Schema;
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Operations;
+import aloof.model.Attributes;
+import aloof.model.Schema;
 import aloof.storage.piece.Operation;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +85,9 @@ class RareSpellingsTest {
     try (var scan = new Scan(schema, false, LoadOptions.INGEST, _ -> {})) {
       scan.read(
           new InputFiles(List.of(file)),
-          row -> assertEquals("5411", Attributes.decode(List.of("mcc"), row.attributes(0)).get("mcc")));
+          row ->
+              assertEquals(
+                  "5411", Attributes.decode(List.of("mcc"), row.attributes(0)).get("mcc")));
     }
   }
 }
