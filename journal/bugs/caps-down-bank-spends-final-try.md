@@ -8,7 +8,7 @@
 
 **Fix.** While a final list waits for a bank, the leader asks it every five seconds whether it can work, by the test that `aloof status` uses. The final runs have until the next night, so they outlast a second outage. They are tried up to three times, since a bank that loses data ends them at once.
 
-**Test.** `FinalListsTest.aBankWhoseGatewaysAloneRunIsNotBack` and `theyOutlastASecondOutage` failed first. No test has a second try.
+**Test.** `FinalListsTest.aBankWhoseGatewaysAloneRunIsNotBack` and `theyOutlastASecondOutage` failed first. `ScheduleChangeTest` has the three tries, written after the fix.
 
 **Weighed on paper.** The long deadline alone would pin the snapshot before the bank could load its feed. Retries alone would cut a snapshot every deadline, which may be a second.
 

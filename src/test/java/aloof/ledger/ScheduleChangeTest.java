@@ -1,5 +1,7 @@
 package aloof.ledger;
 
+import java.util.Map;
+import java.util.Optional;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -239,5 +241,19 @@ class ScheduleChangeTest {
     assertEquals(List.of("b"), new FollowUps(test.ledger, test.now).away());
     test.commit(test.start(Ledger.OPERATOR, again.toBuilder()));
     assertEquals(List.of(), new FollowUps(test.ledger, test.now).away());
+  }
+
+  @Test
+  void aFinalListThatABankHasStoppedIsTriedAgainButNotForever() {
+    set("2027-03-01T12:00:00Z", daily("02:00", "UTC").setProvisional(true));
+    long run = night().getQuestion().getRun();
+    Map<String, Long> back = Map.of("a", test.now, "b", test.now);
+    for (int tries = 0; tries <= 3; tries++) {
+      var end = LedgerCommand.End.newBuilder().setRun(run).setStatus(Status.INCOMPLETE);
+      test.apply(LeaderTerm.command().setEnd(end.addAllWaitingFor(List.of("a", "b"))));
+      Optional<StartRun> due = new FollowUps(test.ledger, test.now).due(List.of(), back);
+      assertEquals(tries < 3, due.isPresent());
+      run = due.map(start -> test.apply(LeaderTerm.command().setStart(start))).orElse(0L);
+    }
   }
 }

@@ -29,4 +29,14 @@ class RunPrinterTest {
             "south +1,200 .*"),
         RunPrinter.traffic(run.build()).lines());
   }
+
+  @Test
+  void hoursWithoutAListAreNamed() {
+    var run = RunRecord.newBuilder().setStatus(Status.COMMITTED);
+    run.getQuestionBuilder().getWindowBuilder().setSince(86_400_000);
+    run.getTallyBuilder().setUnlistedSince(0);
+    assertLinesMatch(
+        Stream.of(">>>>", "Warning: .* no list from 1970-01-01.* to 1970-01-02.*", ">>>>"),
+        RunPrinter.traffic(run.build()).lines());
+  }
 }
