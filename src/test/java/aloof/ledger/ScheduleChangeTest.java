@@ -1,5 +1,6 @@
 package aloof.ledger;
 
+import java.util.function.Supplier;
 import java.util.Map;
 import java.util.Optional;
 import static aloof.ledger.TestLedger.top;
@@ -255,5 +256,37 @@ class ScheduleChangeTest {
       assertEquals(tries < 3, due.isPresent());
       run = due.map(start -> test.apply(LeaderTerm.command().setStart(start))).orElse(0L);
     }
+  }
+
+  @Test
+  void aQuestionOfAnotherLengthTakesOnlyTheEndOfTheLastWindow() {
+    NightlySchedule.Builder schedule = daily("22:00", "UTC");
+    schedule.getQuestionsBuilder(0).setDays(7);
+    set("2027-03-10T12:00:00Z", schedule);
+    night();
+    schedule.getQuestionsBuilder(0).setLastMillis(86_400_000);
+    set("2027-03-11T12:00:00Z", schedule);
+    assertEquals(
+        "since 2027-03-09T00:00:00Z and before 2027-03-10T00:00:00Z",
+        TimeWindows.words(current().getQuestions(0).getWindow()));
+    assertEquals("since 2027-03-10T00:00:00Z and before 2027-03-11T22:00:00Z", window());
+  }
+
+  @Test
+  void aMakeUpThatWaitsHoldsBackTheFinalListButNotTheProvisional() {
+    set("2027-03-01T12:00:00Z", daily("02:00", "UTC").setProvisional(true));
+    Question failed = night().getQuestion();
+    var end = LedgerCommand.End.newBuilder().setRun(failed.getRun()).setStatus(Status.INCOMPLETE);
+    test.apply(LeaderTerm.command().setEnd(end.addWaitingFor("b")));
+    long byHand = test.start(Ledger.OPERATOR, failed.toBuilder().clearSnapshot());
+    Supplier<Optional<StartRun>> due =
+        () -> new FollowUps(test.ledger, test.now).due(List.of(), Map.of("b", test.now));
+
+    StartRun provisional = due.get().orElseThrow();
+    assertEquals(List.of("b"), provisional.getQuestion().getWithoutList());
+    test.apply(LeaderTerm.command().setStart(provisional));
+    assertEquals(Optional.empty(), due.get());
+    test.end(byHand, Status.CANCELLED);
+    assertEquals(List.of(), due.get().orElseThrow().getQuestion().getWithoutList());
   }
 }
