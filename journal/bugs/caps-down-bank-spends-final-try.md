@@ -12,4 +12,6 @@
 
 **Weighed on paper.** The long deadline alone would pin the snapshot before the bank could load its feed. Retries alone would cut a snapshot every deadline, which may be a second.
 
+**What the fix broke.** A make-up by hand that still waited for the bank kept its question out of the provisional lists. A tester, a model, found that by reading. It now holds back only the final list (`aMakeUpThatWaitsHoldsBackTheFinalListButNotTheProvisional`).
+
 **Cost.** One field each way on the link, and a small entry in the awaited bank's log for each question.

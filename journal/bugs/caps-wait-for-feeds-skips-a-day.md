@@ -12,4 +12,6 @@
 
 **What the random test found.** A final list that followed a change of `top` or of the window's kind was filed under no question, so the next night named its hours as unlisted. It now keeps its night's question.
 
+**What the fix broke.** A question whose length changed under its name kept the old length's window until its first night, so a week could pass at the banks for an agreed day. A tester, a model, found that by reading. It now takes only that window's end (`aQuestionOfAnotherLengthTakesOnlyTheEndOfTheLastWindow`).
+
 **Cost.** One window is longer. A gap is looked for in the last 30 days only, and a list that was made by hand with `--since` doesn't count as filling it.

@@ -69,14 +69,17 @@ public final class FollowUps {
       return Optional.empty();
     }
     List<String> away = away();
-    StartRun.Builder start = again(owed);
     long left = schedule.getNextAt() - now;
     if (!away.isEmpty() && away.size() < ledger.members().names().size() && isNew("provisional")) {
+      StartRun.Builder start = again(owed);
       start.getQuestionBuilder().addAllWithout(away);
       start.setDeadlineMillis(Math.min(schedule.getDeadlineMillis(), left));
       return Optional.of(start.setKey(key("provisional")).build());
     }
-    if (!unreachable.isEmpty()
+    List<RunRecord> unasked =
+        owed.stream().filter(run -> makeUps(run).allMatch(Records::isSettled)).toList();
+    if (unasked.isEmpty()
+        || !unreachable.isEmpty()
         || !back.keySet().containsAll(away)
         || history.status().getBehindCount() > 0) {
       return Optional.empty();
@@ -86,6 +89,7 @@ public final class FollowUps {
         && back.entrySet().stream().anyMatch(bank -> awaitsFeed(bank.getKey(), bank.getValue()))) {
       return Optional.empty();
     }
+    StartRun.Builder start = again(unasked);
     drawnOn.ifPresent(start.getQuestionBuilder()::setSnapshot);
     return FINAL_TRIES.stream()
         .filter(this::isNew)
@@ -125,8 +129,7 @@ public final class FollowUps {
         && makeUps(run)
             .noneMatch(
                 later ->
-                    later.getStatus() == Status.RUNNING
-                        || later.getStatus() == Status.COMMITTED
+                    later.getStatus() == Status.COMMITTED
                         || (later.getKey().startsWith(scoped(run, "")) && !endedWaiting(later)));
   }
 

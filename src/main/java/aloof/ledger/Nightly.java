@@ -251,8 +251,17 @@ public final class Nightly {
             () ->
                 night.stream()
                     .filter(asked -> asked.hasWindow() && continues(rule, asked))
-                    .map(StandingQuestion::getWindow)
+                    .map(asked -> withLengthOf(rule, asked))
                     .min(Comparator.comparingLong(TimeWindow::getUntil)));
+  }
+
+  /** Runs by hand ask this window, and banks judge it by the question's length. */
+  private static TimeWindow withLengthOf(StandingQuestion rule, StandingQuestion earlier) {
+    Duration length = StandingQuestions.length(rule);
+    TimeWindow window = earlier.getWindow();
+    return length.equals(StandingQuestions.length(earlier))
+        ? window
+        : window.toBuilder().setSince(window.getUntil() - length.toMillis()).build();
   }
 
   /** Whether one rolling question goes on from another, whose name or length it has. */

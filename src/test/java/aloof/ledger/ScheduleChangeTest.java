@@ -1,8 +1,5 @@
 package aloof.ledger;
 
-import java.util.function.Supplier;
-import java.util.Map;
-import java.util.Optional;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -24,6 +21,9 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The nights through changes of the schedule, of the clocks and of the ledger itself. */
