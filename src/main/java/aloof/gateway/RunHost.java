@@ -183,7 +183,8 @@ final class RunHost {
     scheduler.join(copied);
     request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
     reply.addAllLacked(lacked(request.getReadyMap()));
-    reply.setAble(request.getAsksAble() && bank.health().getReady());
+    // A bank without room for loads is not ready, but it can answer.
+    reply.setAble(request.getAsksAble() && bank.health().getFewestCopies() > 0);
     return reply.setRevision(history.wantsAfter()).build();
   }
 
