@@ -43,7 +43,10 @@ public final class GeneratedFiles {
       List<Slice> slices, int night, boolean times, Path folder, LongConsumer progress) {
     try {
       Files.createDirectories(folder);
-      var planted = new StringBuilder("bank,id\n");
+      boolean alone = slices.size() == 1 && slices.getFirst().isPart();
+      Path list =
+          folder.resolve("planted" + (alone ? "-" + slices.getFirst().name() : "") + ".txt");
+      var planted = new StringBuilder("bank,id\n").append(ofOtherBanks(list, slices));
       for (Slice slice : slices) {
         slice
             .plantedIds(night)
@@ -56,12 +59,23 @@ public final class GeneratedFiles {
                         .append('\n'));
         write(slice.holdings(night), times, folder, slice.name(), progress);
       }
-      boolean alone = slices.size() == 1 && slices.getFirst().isPart();
-      String suffix = alone ? "-" + slices.getFirst().name() : "";
-      Files.writeString(folder.resolve("planted" + suffix + ".txt"), planted);
+      Files.writeString(list, planted);
     } catch (IOException e) {
       throw FileErrors.unwritable(folder, e);
     }
+  }
+
+  /** The lines of an earlier list whose banks' files stay in the folder. */
+  private static String ofOtherBanks(Path list, List<Slice> written) throws IOException {
+    List<String> banks = written.stream().map(slice -> Generator.bankName(slice.bank())).toList();
+    var kept = new StringBuilder();
+    for (String line : Files.exists(list) ? Files.readAllLines(list) : List.<String>of()) {
+      String bank = line.replaceFirst(",.*", "");
+      if (!banks.contains(bank) && Files.exists(list.resolveSibling(bank + ".parquet"))) {
+        kept.append(line).append('\n');
+      }
+    }
+    return kept.toString();
   }
 
   /**
