@@ -19,6 +19,7 @@ import aloof.rpc.Network;
 import aloof.rpc.Traffic;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
@@ -32,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -113,7 +115,8 @@ public final class Doctor {
       return Optional.empty();
     }
     List<CertificateReport.Certificate> known = new ArrayList<>(Expiries.known(credentials));
-    files.https(credentials.self().name()).ifPresent(known::add);
+    Optional<CertificateReport.Certificate> https = files.https(credentials.self().name());
+    https.ifPresent(known::add);
     for (CertificateReport.Certificate certificate : known) {
       Expiries.warning(certificate)
           .ifPresent(
@@ -130,7 +133,9 @@ public final class Doctor {
           Grade.OK,
           "Those of %s hold until %s.",
           credentials.self().name(),
-          credentials.certificate().getNotAfter().toInstant());
+          Comparators.min(
+              credentials.certificate().getNotAfter().toInstant(),
+              https.map(each -> Instant.ofEpochMilli(each.getExpires())).orElse(Instant.MAX)));
     }
     if (credentials.certificate().getNotBefore().toInstant().toEpochMilli()
         > System.currentTimeMillis()) {

@@ -4,15 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
+import aloof.rpc.Pem;
 import aloof.server.local.LocalCluster;
 import aloof.server.setup.ConsortiumPlan;
 import aloof.server.setup.FolderPaths;
+import aloof.server.setup.KeyIssuer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,5 +74,22 @@ class DoctorTest {
     String underAFile = config.getKey() + "/traffic.log";
     Configs.write(layout.config(NODE), config.toBuilder().setRecordTraffic(underAFile).build());
     assertEquals(List.of("disk"), failedChecks());
+  }
+
+  @Test
+  void theCertificatesHoldUntilTheFirstOfThemEnds() throws IOException {
+    Path https = layout.config(NODE).resolveSibling(config.getHttps().getCertificate());
+    Path key = https.resolveSibling(config.getHttps().getKey());
+    new KeyIssuer(layout, Duration.ofDays(45)).renew(NODE);
+    var own = config.toBuilder();
+    own.getHttpsBuilder()
+        .setCertificate(Files.copy(https, dir.resolve("own.crt")).toString())
+        .setKey(Files.copy(key, dir.resolve("own.key")).toString());
+    Instant end = Pem.readCertificates(https).getFirst().getNotAfter().toInstant();
+    new KeyIssuer(layout).renew(NODE);
+    Configs.write(layout.config(NODE), own.build());
+    assertEquals(
+        "Those of %s hold until %s.".formatted(NODE, end),
+        Doctor.examine(layout.config(NODE), null).getFirst().text());
   }
 }
