@@ -1,4 +1,4 @@
-# Prometheus rules for one site. See docs/operations.md.
+# Prometheus rules. A bank deletes the group aloof-consortium, and the consortium aloof-bank.
 # A process that is down reports nothing, so an absent metric raises an alert too.
 groups:
   # At a bank.
@@ -20,10 +20,13 @@ groups:
         annotations:
           summary: The bank has no link to the coordinators, so runs wait for it.
       - alert: AloofDisclosuresSurge
-        # The margin keeps a quiet bank, and a new one's first night, from raising it.
+        # The highest gateway counts, since a new or emptied one starts from 0. The margin is for a
+        # quiet bank, and the last line for a first night.
         expr: >
-          max(delta(aloof_bank_disclosed_records_total[1d]))
-          > 3 * (max(delta(aloof_bank_disclosed_records_total[7d] offset 1d)) / 7 or vector(0)) + 1500
+          delta(max(aloof_bank_disclosed_records_total)[1d:5m])
+          > 3 * (delta(max(aloof_bank_disclosed_records_total)[7d:5m] offset 1d) / 7 or vector(0)) + 1500
+          and max(aloof_bank_disclosed_records_total offset 1d) > 0
+        for: 15m
         annotations:
           summary: Far more new records have left the bank in a day than usual.
   # At the consortium.
