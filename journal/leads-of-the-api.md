@@ -11,7 +11,7 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | A key named `BANK-auditor` passes the token gate | [Fixed earlier](bugs/api-key-named-aloof-backup-skips-gate.md), but for [one that 0.5.0 gave out](bugs/old-key-keeps-folders-rights.md) |
 | A loader's key reads the own list and has records scored | [Fixed earlier](bugs/chase-loader-key-reads-own-list.md) |
 | A lost own list is left out without a word, or stays hidden once it is back | [Fixed earlier](bugs/api-restored-own-list-stays-hidden.md) |
-| Folders from before a bank's first link have their key dated anew | Open, and not run. [A related case](bugs/emptied-hub-garbles-earlier-ids.md) changed that dating |
+| Folders from before a bank's first link have their key dated anew | Open. The code agrees, but it was not run. Such folders look like [emptied machines with a new key](bugs/emptied-hub-garbles-earlier-ids.md), and only a fingerprint of the key in the ledger could tell them apart |
 | Python's `delete` takes no options, and takes bytes | [Fixed earlier](bugs/public-client-cannot-delete-verbatim-ids.md) |
 | A corrected, dropped record is exported with its old score and new values | No safe fix found. Its old values go with the earlier snapshot, and a row that read them while that lasts would change later. The row says `dropped`, the earlier list's export has the old values, and the manual now says which is which |
 | `v%61lue=` reaches the access log, which also notes an export that never was | [Fixed earlier](bugs/api-access-log-takes-encoded-value.md) |
@@ -44,6 +44,13 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | A repeat of `setup site` keeps `record_traffic` | Not changed. A repeat keeps the proxy and the cap too, and a forgotten option should end no record. What kept a bank away is [fixed](bugs/manual-record-traffic-keeps-bank-away.md) |
 | `doctor` sends no hello, so a bank that is refused after the handshake passes | Open. A hello could take the link from the running gateway, so this needs a new call. `aloof status` gives the reason |
 | `doctor` advises firewalls to a bank that is not admitted | Fixed earlier: it names the admission too |
+| `doctor` dates all certificates by the node's own | Fixed: the HTTPS certificate counts too. `DoctorTest` |
+| `schema --agree` prints "Yet to agree" of the bank that just has | Fixed: it printed the ledger's word, which comes a moment later. `SchemaClientTest` |
+| `audit` counts unknown suspects as checked | The message no longer counts them, and says that unknown ones were skipped. A true count would let the operator probe for ids. No test |
+| `generate --bank` drops other banks' lines from `planted.txt` | Fixed. `GeneratedFilesTest` |
+| `bench --deadline 500ms` becomes `0s`; the help of its `--disclosure-cap` | Fixed, without a test |
+| Netty's warning on a host with only loopback | Fixed by a flag in the launcher, without a test |
+| The alert for a surge fires on a first night, or for an emptied gateway | Fixed: it follows the highest gateway, and spares a bank that had let nothing out a day before |
 | `aloof policy` counts more records than have ever left | No fault. A record counts again once it is new, as privacy.md says |
 | "Using incubator modules" | No fix: the JVM prints it for any command that has the vector module |
 | **The manual** | |

@@ -87,7 +87,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--disclosure-cap",
       paramLabel = "R",
-      description = "The most records that a bank discloses in 24 hours.")
+      description = "The most records that a bank discloses for a night.")
   @Nullable Long cap;
 
   @Option(names = "--top", paramLabel = "N", description = "Default: 1000.")

@@ -40,7 +40,21 @@ record SchemaClient(ClusterFolder folder, Consumer<String> notes) {
 
   /** The versions as a bank knows them, after it has agreed to the one given, unless that is 0. */
   List<SchemaVersion> ofBank(String bank, int agree) {
-    return ask(bank, agree, 0).getVersionsList();
+    return withOwnWord(bank, ask(bank, agree, 0));
+  }
+
+  /** The versions are the ledger's, which hears of the bank's agreement a moment later. */
+  static List<SchemaVersion> withOwnWord(String bank, SchemaReport report) {
+    SchemaVersion newest = report.getVersionsList().getLast();
+    if (report.getAgreedBy().isEmpty() || !newest.getToAgreeList().contains(bank)) {
+      return report.getVersionsList();
+    }
+    var known = newest.toBuilder().clearToAgree();
+    newest.getToAgreeList().stream().filter(each -> !each.equals(bank)).forEach(known::addToAgree);
+    if (!report.getMisfits().equals(Misfits.getDefaultInstance())) {
+      known.addToLoad(bank);
+    }
+    return report.toBuilder().setVersions(report.getVersionsCount() - 1, known).getVersionsList();
   }
 
   /**

@@ -69,8 +69,12 @@ final class AuditCommand extends OperatorCommand {
       System.out.println(
           Text.format(
               "The audit passed. A plain scan confirms the %,d entries of run %d, and none is missing"
-                  + " among %,d named records and a sample of about %,d at each bank.",
-              audited.list().size(), audited.run().getQuestion().getRun(), named.size(), sample));
+                  + " among a sample of about %,d at each bank%s.",
+              audited.list().size(),
+              audited.run().getQuestion().getRun(),
+              sample,
+              // The banks don't tell which ids they lack, or anyone could probe for customers.
+              named.isEmpty() ? "" : " and the suspects. Unknown ids among those were skipped"));
     }
     return RunPrinter.print(audit, json);
   }
