@@ -44,13 +44,13 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | A repeat of `setup site` keeps `record_traffic` | Not changed. A repeat keeps the proxy and the cap too, and a forgotten option should end no record. What kept a bank away is [fixed](bugs/manual-record-traffic-keeps-bank-away.md) |
 | `doctor` sends no hello, so a bank that is refused after the handshake passes | Open. A hello could take the link from the running gateway, so this needs a new call. `aloof status` gives the reason |
 | `doctor` advises firewalls to a bank that is not admitted | Fixed earlier: it names the admission too |
-| `doctor` dates all certificates by the node's own | Fixed: the HTTPS certificate counts too. `DoctorTest` |
+| `doctor` dates all certificates by the node's own | Fixed: the HTTPS certificate counts too. `DoctorTest`, failed first |
 | `schema --agree` prints "Yet to agree" of the bank that just has | Fixed: it printed the ledger's word, which comes a moment later. `SchemaClientTest` |
 | `audit` counts unknown suspects as checked | The message no longer counts them, and says that unknown ones were skipped. A true count would let the operator probe for ids. No test |
-| `generate --bank` drops other banks' lines from `planted.txt` | Fixed. `GeneratedFilesTest` |
+| `generate --bank` drops other banks' lines from `planted.txt` | Fixed. `GeneratedFilesTest`, failed first |
 | `bench --deadline 500ms` becomes `0s`; the help of its `--disclosure-cap` | Fixed, without a test |
 | Netty's warning on a host with only loopback | Fixed by a flag in the launcher, without a test |
-| The alert for a surge fires on a first night, or for an emptied gateway | Fixed: it follows the highest gateway, and spares a bank that had let nothing out a day before |
+| The alert for a surge fires on a first night, or for an emptied gateway | Fixed: it follows the highest gateway, and spares a bank that had let nothing out a day before. Under `promtool test rules` the old rule fired in both cases, and the new one only for a true surge. CI has no such test |
 | `aloof policy` counts more records than have ever left | No fault. A record counts again once it is new, as privacy.md says |
 | "Using incubator modules" | No fix: the JVM prints it for any command that has the vector module |
 | **The manual** | |
