@@ -1,15 +1,11 @@
 package aloof.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import aloof.ingest.sql.Database;
-import aloof.ingest.sql.SqlSource;
-import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
 import aloof.testing.KnownBug;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.h2.tools.Server;
@@ -102,22 +98,5 @@ class OtherDatabaseTest extends WatermarkCases {
       return;
     }
     assertEquals(7.0, bank.records().get(1).getFirst());
-  }
-
-  @Test
-  @KnownBug("feed-note-keeps-watermarks")
-  void aFeedsNoteKeepsNoId() throws SQLException {
-    table("int");
-    insert("(731044290, 1)");
-    var feed = new SqlSource.Feed("id", false, null, false, choice);
-    var source = new SqlSource(TestDatabase.at(database.url()), "SELECT id, a, b FROM t", feed);
-    new Loader(bank.client(), LoadKeys.given("feed"), Listener.SILENT)
-        .query(source, dir, LoadOptions.INGEST);
-    bank.delete(731_044_290);
-    bank.endUndoAndCompact();
-    String name = bank.client().noteNames("feed/1/").getFirst();
-    assertNotEquals(
-        731_044_290,
-        new BigDecimal(SqlFeed.parse(bank.client().readNote(name)).getHighest()).intValue());
   }
 }

@@ -9,7 +9,9 @@ import aloof.ingest.sql.SqlSource;
 import aloof.ingest.table.ReadOptions;
 import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules.Adoption.Choice;
+import aloof.storage.piece.Version;
 import aloof.storage.replica.TestBank;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +53,7 @@ abstract class WatermarkCases {
 
   List<String> notes;
 
+  private String watermark;
   private boolean deleting;
   private boolean completing;
   Choice choice;
@@ -83,6 +87,7 @@ abstract class WatermarkCases {
     dir = folder;
     bank = new TestBank(AB);
     trustsVersions = usuallyTrustsVersions();
+    watermark = "mark";
     deleting = false;
     choice = Choice.ASK;
     completing = false;
@@ -108,7 +113,7 @@ abstract class WatermarkCases {
   /** The ids that a load takes. */
   List<Integer> night(String url, String overlap) {
     notes = new ArrayList<>();
-    var feed = new SqlSource.Feed("mark", trustsVersions, overlap, false, choice);
+    var feed = new SqlSource.Feed(watermark, trustsVersions, overlap, false, choice);
     receipt =
         new Loader(bank.client(), LoadKeys.random(), notes::add, completing, _ -> {})
             .query(
@@ -199,6 +204,28 @@ abstract class WatermarkCases {
       slow.commit();
     }
     assertEquals(List.of(1), night());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3000, false", "3000, true"})
+  void theNoteOfAFeedByIdsKeepsNone(int rows, boolean versioned) throws SQLException {
+    trustsVersions = versioned;
+    watermark = "id";
+    table("int");
+    // Each id is 3 more than a multiple of 10.
+    insert("SELECT 730000003 + 970 * g, 1 FROM " + series(rows));
+    assertEquals(rows, night().size());
+    insert("(740000003, 1), (13, 1)");
+    assertEquals(List.of(13, 740_000_003), night());
+    database.execute("UPDATE t SET a = 7 WHERE id = 740000003");
+    assertEquals(List.of(740_000_003), night());
+    assertEquals(List.of(), night());
+
+    var note = SqlFeed.parse(bank.client().readNote(bank.client().noteNames("feed/1/").getFirst()));
+    Stream.concat(
+            Stream.of(new BigDecimal(note.getHighest())),
+            note.getRanges().getEndsList().stream().map(end -> Version.of(end).value()))
+        .forEach(kept -> assertEquals(0, kept.remainder(BigDecimal.TEN).signum(), kept::toString));
   }
 
   @Test
