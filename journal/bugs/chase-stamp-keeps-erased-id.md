@@ -12,6 +12,6 @@ The marker is not the lowest version. A source that later offered the id under a
 
 **Test.** `IdAsVersionTest`.
 
-**What stays.** Stamps of earlier releases, and a version that is a copy of the id under another name. A feed's note still has some of its watermarks: see [feed-note-keeps-watermarks](feed-note-keeps-watermarks.md).
+**What stays.** Stamps of earlier releases, and a version that is a copy of the id under another name. A feed's note [had ids too](feed-note-keeps-watermarks.md).
 
 **Cost.** If such a feed changes to a true counter, each row that is first seen under it counts as of the same version. So a change by hand stands one change longer.

@@ -1,11 +1,15 @@
-# A feed's note keeps some ids, if they are its watermarks
+# A feed's note kept some ids, if they were its watermarks
 
-Open. A model found it by reading, while it fixed [the stamps](chase-stamp-keeps-erased-id.md).
+**Found by** the model that fixed [the stamps](chase-stamp-keeps-erased-id.md), by reading.
 
-**Steps.** Feed a table with `--watermark id`. Delete the record with the highest id, and run `aloof compact --end-undo`.
+**How it showed.** Only in the test. After a feed with `--watermark id`, the catalog had the highest id in clear, also once its record was erased.
 
-**Cause.** The feed's note in the catalog has the highest watermark, and from 513 rows on the ends of about 64 ranges, which are sampled watermarks. They are unmasked, and no erasure looks at notes. No values or attributes are kept.
+**Cause.** The feed's note has the highest watermark, and the ends of about 64 ranges, which were sampled watermarks. No erasure looks at notes.
 
-**Test.** `OtherDatabaseTest.aFeedsNoteKeepsNoId`, a known bug.
+**Fix.** Any number serves as an end, and a lower one as the highest. Where ids are the versions, `Landmarks` takes the roundest number in a stretch of 128 rows or more. A poll that reads fewer rows keeps the last highest, since rounding anew between that and the id would close in on the id.
 
-**Planned fix.** Any number between two neighboring ids serves as an end, so take the roundest. The highest is harder: rounded down, it makes each poll under `--changes versioned` fetch more rows again, and rounded anew at each poll it converges on the id. This was not tried.
+**Test.** `WatermarkCases.theNoteOfAFeedByIdsKeepsNone`.
+
+**What stays.** The ends in a note of an earlier release, and ids that are dates or times.
+
+**Cost.** Under `--changes versioned` each poll of such a feed fetches its newest few hundred rows again.

@@ -45,6 +45,7 @@ final class FeedReading implements VersionedLoad.Hearer {
   private final SqlTable table;
   private final MarkColumn mark;
   private final Version present;
+  private final Landmarks landmarks;
 
   /** Empty if the database can't sum its rows. */
   private Optional<SettledRanges> ranges = Optional.empty();
@@ -53,6 +54,10 @@ final class FeedReading implements VersionedLoad.Hearer {
   private final FeedRanges.Builder after = FeedRanges.newBuilder();
   private final Set<Integer> feeds = new TreeSet<>();
   private Version newest;
+
+  /** The least that the note may give as the highest version. */
+  private Version floor;
+
   private long rows;
   private boolean surveyed;
   private long unfetched;
@@ -68,7 +73,9 @@ final class FeedReading implements VersionedLoad.Hearer {
     this.table = table;
     this.mark = mark;
     present = mark.present();
+    landmarks = new Landmarks(rules.getIdsAreVersions());
     newest = mark.version(mark.lowest());
+    floor = newest;
     feeds.add(rules.getFeed());
   }
 
@@ -93,7 +100,7 @@ final class FeedReading implements VersionedLoad.Hearer {
     if (noted.getMeaning() == after.getMeaning()) {
       before = noted;
     }
-    ranges = Optional.of(new SettledRanges(sums, mark, before));
+    ranges = Optional.of(new SettledRanges(sums, mark, landmarks, before));
   }
 
   void readAll(Consumer<Batch> sink) {
@@ -155,6 +162,7 @@ final class FeedReading implements VersionedLoad.Hearer {
         }
         if (versions[row].compareTo(present) <= 0) {
           newest = Comparators.max(newest, versions[row]);
+          landmarks.see(versions[row]);
         }
       }
     }
@@ -186,6 +194,7 @@ final class FeedReading implements VersionedLoad.Hearer {
       long skipped = narrow.map(SettledRanges::skippedRows).orElse(0L);
       rows = skipped;
       newest = mark.version(mark.lowest());
+      landmarks.forget();
       var asked = rules.toBuilder();
       narrow.ifPresent(known -> asked.setSkipped(known.skipped()));
       try (Scan survey = scan.survey(pairs);
@@ -199,6 +208,8 @@ final class FeedReading implements VersionedLoad.Hearer {
         }
         // A row may have changed again within the tick that the last load read.
         recent = mark.version(highest.min(newest.value()).subtract(overlap));
+        // A survey of all rows finds its own, in case an earlier release has noted an id.
+        floor = mark.version(narrow.isPresent() ? highest : mark.lowest());
         offered.judge(this);
       }
       after.setRepeatsIds(ids != rows - skipped || (skipped > 0 && before.getRepeatsIds()));
@@ -306,7 +317,7 @@ final class FeedReading implements VersionedLoad.Hearer {
             .setKind(mark.kind())
             .setRejected(scan.rejected())
             .addAllRejects(scan.rejectSample().hashes())
-            .setHighest(newest.value().toPlainString());
+            .setHighest(landmarks.highest(floor, newest).value().toPlainString());
     if (!surveyed) {
       after.setRepeatsIds(heard != rows);
     }

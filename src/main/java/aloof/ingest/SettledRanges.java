@@ -38,6 +38,7 @@ final class SettledRanges {
 
   private final RangeSums source;
   private final MarkColumn mark;
+  private final Landmarks landmarks;
 
   /** As in {@link RangeSums}. */
   private List<Version> ends;
@@ -51,7 +52,8 @@ final class SettledRanges {
   private long read;
 
   /** Sums the source up. Nothing is skipped yet. */
-  SettledRanges(RangeSums source, MarkColumn mark, FeedRanges before) {
+  SettledRanges(RangeSums source, MarkColumn mark, Landmarks landmarks, FeedRanges before) {
+    this.landmarks = landmarks;
     this.source = source;
     this.mark = mark;
     ends = before.getEndsList().stream().map(Version::of).toList();
@@ -192,7 +194,7 @@ final class SettledRanges {
     int step = Math.clamp(usual / stride, 1, SAMPLE);
     sample.sort(null);
     for (int at = step; at < sample.size(); at += step) {
-      Version end = sample.get(at);
+      Version end = landmarks.upTo(sample.get(at - Math.ceilDiv(step, 2)), sample.get(at));
       if (spanOf(end).sum.rows() > 2 * usual && mark.canSpell(end)) {
         finer.add(end);
       }
