@@ -26,6 +26,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
           Thread.ofPlatform().daemon().name("socket-", 0).factory(),
           NioIoHandler.newFactory());
 
+  static final LoopClock CLOCK = new LoopClock(LOOPS);
+
   /** Runs handlers and callbacks, which may block. */
   static final Executor CALLS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("call-", 0).factory());

@@ -132,6 +132,11 @@ public final class GrpcNetwork implements Network, Suspendable, AutoCloseable {
     return refusalsAt(address).wasRefused();
   }
 
+  @Override
+  public long stalledNanos() {
+    return Connection.CLOCK.stalledNanos();
+  }
+
   private RefusalWatch refusalsAt(String address) {
     return refusals.computeIfAbsent(address, _ -> new RefusalWatch());
   }

@@ -24,4 +24,12 @@ public interface Network {
   default boolean refuses(String address) {
     return false;
   }
+
+  /**
+   * For how long in all this process has itself been unable to send or hear. That time says nothing
+   * about a peer. Only differences count.
+   */
+  default long stalledNanos() {
+    return 0;
+  }
 }

@@ -94,6 +94,11 @@ final class FolderNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public long stalledNanos() {
+    return network.stalledNanos();
+  }
+
+  @Override
   public <Q extends Message, R extends Message> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
     CompletableFuture<R> reply =

@@ -13,7 +13,6 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
-import com.google.common.base.Suppliers;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -298,18 +297,22 @@ public final class BankCaller {
   }
 
   /**
-   * Patience counts from the first failure. A new process on a crowded core can spend all of it on
-   * its own side of the first handshake, which the members then give up.
+   * The clock for {@link #PATIENCE}. It stands still while this process's sockets are held up: a
+   * loader that starts on a crowded core can take minutes over its own side of a handshake.
    */
+  public long listenedNanos() {
+    return scheduler.nanos() - network.stalledNanos();
+  }
+
   private <R> R askMembers(Duration headStart, Function<String, CompletableFuture<R>> call) {
-    Supplier<Long> firstFailure = Suppliers.memoize(scheduler::nanos);
+    long start = listenedNanos();
     Supplier<List<String>> order =
         () -> doubtfulLast(doubtfulLast(members(), this::lags), this::suspected);
     return new Failover<>(scheduler, order, headStart, RETRY_PAUSE)
         .ask(
             call,
             failure -> {
-              if (scheduler.nanos() - firstFailure.get() > PATIENCE.toNanos()) {
+              if (listenedNanos() - start > PATIENCE.toNanos()) {
                 throw new Unavailable(
                     "The bank's catalog can't be reached: " + failure.getMessage(), failure);
               }

@@ -75,8 +75,8 @@ public record Fanout(
         continue;
       }
       // Every machine has had its turn. Now they get time to catch up.
-      patientSince = patientSince == null ? scheduler.nanos() : patientSince;
-      if (scheduler.nanos() - patientSince > BankCaller.PATIENCE.toNanos()) {
+      patientSince = patientSince == null ? peers.listenedNanos() : patientSince;
+      if (peers.listenedNanos() - patientSince > BankCaller.PATIENCE.toNanos()) {
         throw new Unavailable(call.problem);
       }
       call.failed.clear();

@@ -136,8 +136,8 @@ public final class Uploader {
       if (now.placement().domains(withRoom) < least) {
         throw new DisksFull(new TreeSet<>(full));
       }
-      failingSince = failingSince == null ? scheduler.nanos() : failingSince;
-      if (scheduler.nanos() - failingSince > BankCaller.PATIENCE.toNanos()) {
+      failingSince = failingSince == null ? peers.listenedNanos() : failingSince;
+      if (peers.listenedNanos() - failingSince > BankCaller.PATIENCE.toNanos()) {
         throw new Unavailable(
             "The load is not stored: fewer than "
                 + least

@@ -68,11 +68,16 @@ class BankCallerTest {
   }
 
   @Test
-  void aCallerThatWasSlowToMakeItsFirstTryGetsAnother() {
+  void aCallersOwnStallSpendsNoneOfItsPatience() {
     var direct = network.attach(loader, "slow", new Caller(Role.CLIENT, "bank", "slow"));
     Network starting =
         new Network() {
           private boolean started;
+
+          @Override
+          public long stalledNanos() {
+            return started ? BankCaller.PATIENCE.toNanos() : 0;
+          }
 
           @Override
           public <Q extends Message, R extends Message> CompletableFuture<R> call(
