@@ -1,0 +1,39 @@
+# A bank of 200 can't finish its first load
+
+A trial on 200 one-core machines [lost its Raft quorum again and again](../realistic-night.md#the-bank-of-200-again), and half of the first loads failed. The members went through nine terms before any load.
+
+## How it was shown
+
+On one machine of 32 cores: `aloof local up --nodes 200`, with each of the three members held to a core of its own, and the other nodes sharing the rest.
+Each figure is one run, on a machine that had other work.
+
+| | 55c1e011 | With the first three fixes |
+|---|---|---|
+| Until all were ready | 199 s, on 15 cores and with the members pinned only after two minutes | 248 s on 8 cores, and 40 s on 29 |
+| A member meanwhile | Its whole core, with up to 540 handlers and 400 of Ratis's client threads | A third of its core, with about 10 handlers |
+| Its thread for the sockets | Got 8 to 18% of the core, and waited for it 77% of the time | Got 17%, and waited 6 to 8% |
+| An idle member | 30 to 38% of its core | 11 to 17% |
+| Terms | No quorum for two minutes | 3 on 8 cores and 1 on 29. None more under 200 loads |
+
+## Causes and fixes
+
+1. **Every node founded the catalog.** A query to an unfounded member submitted its own `Found` with the whole layout, and its own raise of the feature level. Each polled every 20 ms and was repeated after 3 s.
+   Raft's threads got no more of the core than any one of those handlers. Queries now share one founding, and one catch-up (`SharedRounds`).
+2. **Commands had no bound.** A member now works on eight at a time, and turns away one that has waited 10 s (`Turnstile`).
+3. **Heartbeats grew with the bank.** Beyond 64 machines their period now grows instead, and so does the silence that counts as down (`Heartbeats`).
+4. **A loader took its own slowness for the bank's.** With 200 loaders starting beside 200 nodes, some got too little CPU to finish a handshake in time, and gave up after 30 s. Patience now stands still while the process's socket threads are held up (`LoopClock`).
+
+## Wrong guesses
+
+- The review suspected the redialing of a failed member, and the handshakes on the socket threads. Neither showed in the members' profile, and neither was changed.
+- After 4 of 200 loads had failed, we counted the loader's patience from its first failure. The next trial, with colder nodes, lost 56: one handshake after another is given up.
+- We expected fewer heartbeats to cut an idle member's CPU to a third. It halved it, since its 400 connections cost something too.
+
+## Results
+
+RESULTS
+
+## Tests and cost
+
+`CatalogServiceTest` (all three cases failed before), `SharedRoundsTest`, `TurnstileTest`, `RosterTest`, `BankCallerTest` and `LoopClockTest`.
+In a bank of 200, a silent machine counts as down after 11 s instead of 3.5, and nodes hear of a commit up to 3 s later. A read that must be current may wait for two catch-ups.
