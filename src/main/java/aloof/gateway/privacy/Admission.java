@@ -9,13 +9,11 @@ import aloof.proto.BankPolicy;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
-import aloof.proto.SnapshotRecord;
-import aloof.proto.SnapshotRecord.State;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -28,12 +26,15 @@ public final class Admission {
 
   private final Supplier<BankPolicy> inForce;
   private final History history;
+  private final LongPredicate logged;
   private final WindowEdges edges;
 
   /** Kept, since some take a walk through the history. */
   private final Map<Long, Ruling> verdicts = new HashMap<>();
 
-  Admission(Supplier<BankPolicy> inForce, History history) {
+  /** {@code logged} says whether this bank has given a run any record or answered any point. */
+  Admission(Supplier<BankPolicy> inForce, History history, LongPredicate logged) {
+    this.logged = logged;
     this.edges = new WindowEdges(history);
     this.inForce = inForce;
     this.history = history;
@@ -131,20 +132,11 @@ public final class Admission {
         .sum();
   }
 
-  /**
-   * No bank is asked about a record before its own has disclosed it. A count that a failover has
-   * cut short proves that only if the run's snapshot was never cut.
-   */
+  /** A failover can cut the ledger's count short, so this bank's own log must agree. */
   private boolean tookNothing(RunRecord run) {
-    boolean uncut =
-        history
-            .snapshot(run.getQuestion().getSnapshot())
-            .map(SnapshotRecord::getState)
-            .filter(Set.of(State.CUTTING, State.ABANDONED)::contains)
-            .isPresent();
     return run.getStatus() == RunRecord.Status.REFUSED
         || (run.getStatus() == RunRecord.Status.INCOMPLETE
             && RunResult.disclosedRecords(run) == 0
-            && (uncut || !RunResult.bytesAtLeast(run)));
+            && !logged.test(run.getQuestion().getRun()));
   }
 }

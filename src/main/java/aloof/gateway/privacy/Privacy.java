@@ -68,7 +68,7 @@ public final class Privacy {
     disclosures = new Disclosures(log, gateways, scheduler);
     lost = new LostEntries(bank, history, disclosures);
     limits = new RunLimits(disclosures, history, () -> Policy.of(policy()), scheduler);
-    admission = new Admission(this::policy, history);
+    admission = new Admission(this::policy, history, limits::hasLogged);
     search = new DisclosureSearch(disclosures.archive(), indexFolder, scheduler);
   }
 

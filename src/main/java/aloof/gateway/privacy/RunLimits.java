@@ -270,6 +270,10 @@ public final class RunLimits implements DisclosureLog {
     return archive.count(run);
   }
 
+  boolean hasLogged(long run) {
+    return count(run) > 0 || points.of(run).getPoints() > 0;
+  }
+
   @Override
   public List<RecordId> ids(long run) {
     return archive.batches(run).stream()

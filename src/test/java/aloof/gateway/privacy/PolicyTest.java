@@ -128,9 +128,10 @@ class PolicyTest {
     assertEquals(Rule.SCORES_USED, judge("b", batch.setTop(1)));
   }
 
-  private void endIncomplete(Question.Builder scores, long disclosed, boolean afterAFailover) {
+  private void endIncomplete(Question.Builder scores, long disclosed, long answered) {
     RunRecord.Builder run = bank.alongside("b", scores).toBuilder();
-    run.getTallyBuilder().setBytesAtLeast(afterAFailover);
+    assertTrue(bank.answers(run.getQuestion().getRun(), answered));
+    run.getTallyBuilder().setBytesAtLeast(true);
     run.getTallyBuilder().getBanksBuilder(1).setDisclosedRecords(disclosed);
     bank.history.change(run.setStatus(RunRecord.Status.INCOMPLETE));
   }
@@ -139,10 +140,10 @@ class PolicyTest {
   void scoresThatAreKnownToHaveLetNothingOutSpendNone() {
     Question.Builder batch =
         Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(50).setTop(40);
-    endIncomplete(batch, 0, false);
-    endIncomplete(batch, 0, false);
-    endIncomplete(batch, 40, false);
-    endIncomplete(batch, 0, true);
+    endIncomplete(batch, 0, 0);
+    endIncomplete(batch, 0, 0);
+    endIncomplete(batch, 40, 0);
+    endIncomplete(batch, 0, 40);
     assertEquals(Rule.ADMITTED, judge("b", batch.setTop(20)));
     assertEquals(Rule.SCORES_USED, judge("b", batch.setTop(1)));
   }
