@@ -31,7 +31,16 @@ Each figure is one run, on a machine that had other work.
 
 ## Results
 
-RESULTS
+Each of 200 loaders had 1,500 rows, and all started at once.
+
+| Build | Loads | Terms meanwhile | The list |
+|---|---|---|---|
+| Fixes 1 to 3, nodes warm | 196 committed within 168 s, and 4 failed at their first handshake | None new | After those 4 were repeated: committed in 50 s, and equal to the pooled one |
+| With patience from the first failure, nodes cold | 144 committed within 315 s, and 56 failed so | None new | Not run to its end |
+
+**Still open.** Fix 4 has not run with 200 loaders. A trial of one loader beside twelve busy loops settled nothing: without the fix it took 237 s, and with it, on another busy core, it was stopped after 420.
+Those loads were small, and so went as bundles. A real first load has a piece for each of 800 partitions. A trial of that used up the host's 32,768 process ids, since a loader has a thread for each machine.
+No trial of 55c1e011 got as far as its loads, for lack of CPU. The consortium of 50 banks has not been run.
 
 ## Tests and cost
 

@@ -11,3 +11,5 @@ The fixer, a model, lists them here. No second model has ruled on them yet.
 | `DryRunTest` | No longer expected to fail. It has the same case, and more |
 | `StrippingTest`, `TimesAsVersionsTest` | A helper takes more arguments |
 | `RivalsTest.norARepeatedLoadThatAnEarlierReleaseStored` | Its made-up old commit drops the catalog's life too, as those of other tests do. With it, the commit was not applied, and the test failed. The assertions are the same |
+
+`MissingRecordsTest.aLoadWithoutItsTimeColumnDrawsAWarning` expected a dry run to pass where the load is refused. It now expects the refusal, and the warning for a new id. It has had no second reader.

@@ -79,7 +79,9 @@ class MissingRecordsTest {
   void aLoadWithoutItsTimeColumnDrawsAWarning() throws IOException {
     Path file = rows(id -> "" + id % 7);
     assertTrue(atBank("ingest", file, "--strict").exits(2).err().contains("no time column"));
-    assertTrue(atBank("ingest", file, "--dry-run").ok().err().contains("no time column"));
+    assertTrue(atBank("ingest", file, "--dry-run").exits(2).err().contains("no time column"));
+    Path newId = Files.writeString(folder.resolve("new.csv"), "id,f0,f1\n500,1,2\n");
+    assertTrue(atBank("ingest", newId, "--dry-run").ok().err().contains("no time column"));
   }
 
   @Test
