@@ -6,6 +6,6 @@
 
 **Fix.** An idle run is ended like any other.
 
-**Test.** `NodeSolverTest.aStepThatOutlivedItsCallEndsWithItsIdleRun`.
+**Test.** `NodeSolverTest.aStepThatOutlivedItsCallEndsWithItsIdleRun` fails without the fix.
 
 **Cost.** None.

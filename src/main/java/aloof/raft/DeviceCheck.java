@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** Finds files that a restart of the machine would change, and saves them from the page cache. */
@@ -29,6 +30,10 @@ public final class DeviceCheck {
     try {
       byte[] before = Files.readAllBytes(file);
       byte[] stored = readOrEmpty(file);
+      if (Arrays.equals(before, stored)) {
+        // This spares the heap a third copy of a large snapshot.
+        return false;
+      }
       byte[] after = Files.readAllBytes(file);
       for (int at = 0; at < Math.min(before.length, after.length); at++) {
         if (before[at] == after[at] && (at >= stored.length || stored[at] != before[at])) {

@@ -156,6 +156,10 @@ final class Disasters {
     }
   }
 
+  void restoreEmptied(SiteImage image) {
+    restoreEmptied(image, this::takeOver);
+  }
+
   private void restoreEmptied(SiteImage image, Runnable takeOver) {
     sim.mark("bank restored");
     // The emptied machines may have stood in for the bank by then.

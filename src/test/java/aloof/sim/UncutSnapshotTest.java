@@ -14,11 +14,14 @@ class UncutSnapshotTest {
     Line line = new Line(1, Question.Method.LADDER);
     Disasters disasters = new Disasters(line.trial, line.bank());
     SiteImage image = disasters.takeImage();
+    // The emptied machines link, and pin the snapshot.
+    disasters.putBack(SiteImage.EMPTY, false);
+    line.sim.runFor(Duration.ofMinutes(1));
     Runnable mend = disasters.cutOff(line.world.sites.getLast());
     var operator = line.trial.analyst.client();
     var cut = line.trial.fork(() -> operator.snapshot(operator.newKey(), Duration.ofHours(1)));
     line.sim.runFor(Duration.ofSeconds(10));
-    disasters.restore(image);
+    disasters.restoreEmptied(image);
     line.killCoordinator();
     line.sim.runFor(Duration.ofSeconds(30));
     mend.run();

@@ -51,10 +51,10 @@ final class SnapshotFiles implements StateMachineStorage {
     return Optional.ofNullable(findLatest()).map(snapshot -> snapshot.getFile().getPath());
   }
 
-  boolean isSound() {
+  synchronized boolean isSound() {
     try {
-      readLatest();
-      return true;
+      Optional<Path> file = latestFile();
+      return file.isEmpty() || Checksummed.isSound(file.get());
     } catch (IOException _) {
       return false;
     }
@@ -67,7 +67,8 @@ final class SnapshotFiles implements StateMachineStorage {
     LogPosition place = LogPosition.of(snapshot.getPlace());
     Path file =
         folder.resolve(SimpleStateMachineStorage.getSnapshotFileName(place.term(), place.index()));
-    Path partial = Files.write(folder.resolve("partial"), Checksummed.seal(snapshot.toByteArray()));
+    Path partial = folder.resolve("partial");
+    Checksummed.write(partial, snapshot);
     FileSync.sync(partial);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     FileSync.sync(folder);

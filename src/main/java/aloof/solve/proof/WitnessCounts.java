@@ -22,6 +22,9 @@ public final class WitnessCounts {
   /** The proofs in one message. The rest follow in further pages. */
   private static final int PAGE = 1 << 17;
 
+  /** A page also ends after this many squares, which take up to 12 bytes each. */
+  private static final int PAGE_SQUARES = 1 << 21;
+
   /** The bits of a bound that the members of a group learn. They cost it under 1%. */
   private static final int MEMBERS_BITS = 7;
 
@@ -48,7 +51,7 @@ public final class WitnessCounts {
   boolean turnTo(long next, Need needed) {
     if (!counting || next != handle) {
       flush();
-      if (message.getHandlesCount() == PAGE) {
+      if (message.getHandlesCount() == PAGE || message.getSquaresCount() >= PAGE_SQUARES) {
         message.setMore(true);
         return false;
       }

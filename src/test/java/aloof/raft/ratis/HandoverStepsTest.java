@@ -1,6 +1,8 @@
 package aloof.raft.ratis;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.raft.membership.Member;
 import aloof.raft.ratis.TestRaftGroup.Node;
@@ -9,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -29,6 +33,8 @@ final class HandoverStepsTest {
   enum Step {
     COMMITTED,
     LEFT,
+    /** The heir has the list of the files, and asks for the first. */
+    LISTED,
     SEATED
   }
 
@@ -47,8 +53,11 @@ final class HandoverStepsTest {
     for (String members : List.of("abc", "abcde")) {
       for (Step step : Step.values()) {
         for (Victim victim : Victim.values()) {
-          cases.add(Arguments.of(members, step, victim, true));
-          cases.add(Arguments.of(members, step, victim, false));
+          // An heir drops an unfinished copy, so for it that is the step before.
+          if (step != Step.LISTED || victim != Victim.HEIR) {
+            cases.add(Arguments.of(members, step, victim, true));
+            cases.add(Arguments.of(members, step, victim, false));
+          }
         }
       }
     }
@@ -57,8 +66,7 @@ final class HandoverStepsTest {
 
   @ParameterizedTest
   @MethodSource("cases")
-  void nothingAcknowledgedIsLost(String members, Step after, Victim victim, boolean emptied)
-      throws IOException {
+  void nothingAcknowledgedIsLost(String members, Step after, Victim victim, boolean emptied) {
     group = new TestRaftGroup(root, members.split("")).up();
     Node leader = group.leader();
     leader.log.found();
@@ -79,31 +87,48 @@ final class HandoverStepsTest {
     var next = leader.seats.current();
     group.names.forEach(name -> group.node(name).seats.learn(next));
 
-    for (Step step : Step.values()) {
-      if (step == Step.LEFT && group.node(leaving) != null) {
-        group.unseat(leaving, next);
-      } else if (step == Step.SEATED) {
-        group.seat(HEIR, next);
-      }
-      if (step == after) {
-        boolean seated = group.node(failing) != null;
-        if (seated) {
-          group.kill(failing);
-        }
-        if (emptied && Files.exists(group.folder(failing))) {
-          group.wipe(failing);
-        }
-        group.standBy(failing);
-        if (seated && victim != Victim.LEAVING) {
-          group.seat(failing, next);
-        }
-      }
+    AtomicBoolean struck = new AtomicBoolean();
+    Consumer<Step> reached =
+        step -> {
+          if (step == after && !struck.getAndSet(true)) {
+            boolean returns = group.node(failing) != null && victim != Victim.LEAVING;
+            assertDoesNotThrow(() -> restart(failing, emptied));
+            if (returns) {
+              group.seat(failing, next);
+            }
+          }
+        };
+    group.onCall =
+        method -> {
+          if (method.equals("raft.bequeathed")) {
+            reached.accept(Step.LISTED);
+          }
+        };
+
+    reached.accept(Step.COMMITTED);
+    if (group.node(leaving) != null) {
+      group.unseat(leaving, next);
     }
+    reached.accept(Step.LEFT);
+    group.seat(HEIR, next);
+    reached.accept(Step.SEATED);
+    assertTrue(struck.get());
 
     group.stalled.clear();
     group.node(HEIR).add("later");
     for (String name : group.node(HEIR).seats.addresses()) {
       assertEquals(List.of("kept", "later"), group.node(name).read(), name);
     }
+  }
+
+  /** The process comes back without a seat. */
+  private void restart(String name, boolean emptied) throws IOException {
+    if (group.node(name) != null) {
+      group.kill(name);
+    }
+    if (emptied && Files.exists(group.folder(name))) {
+      group.wipe(name);
+    }
+    group.standBy(name);
   }
 }

@@ -3,6 +3,7 @@ package aloof.raft.ratis;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.raft.membership.Member;
 import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,6 +85,17 @@ final class OneMachineTest {
       group.stop("y");
       var restarted = group.start("y");
       assertDoesNotThrow(() -> restarted.add("word", SEVERAL_ELECTIONS));
+    }
+  }
+
+  @Test
+  @KnownBug("raft-two-lost-of-five-keep-their-seats")
+  void theSeatOfALostMemberIsHandedOverWhileAnotherOfFiveIsLost() {
+    try (TestRaftGroup group = new TestRaftGroup(root, "v", "w", "x", "y", "z").up()) {
+      RatisLog log = group.leader().log;
+      List<String> lost = group.followers().subList(0, 2);
+      lost.forEach(group::stop);
+      assertDoesNotThrow(() -> log.handOver(lost.getFirst(), new Member("heir", "heir")));
     }
   }
 }

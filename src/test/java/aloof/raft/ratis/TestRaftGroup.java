@@ -82,6 +82,9 @@ public final class TestRaftGroup implements AutoCloseable {
 
   final AtomicInteger snapshotParts = new AtomicInteger();
 
+  /** Is told each call's method, just before the call arrives. */
+  volatile Consumer<String> onCall = _ -> {};
+
   /** One life of a process, with or without a seat. */
   private final class Host implements Network, Endpoint {
     final String name;
@@ -133,6 +136,7 @@ public final class TestRaftGroup implements AutoCloseable {
                 if (stalled.contains(address) && hasEntries(method, request)) {
                   throw new Unavailable("stalled");
                 }
+                onCall.accept(method.name());
                 Host target = hosts.get(address);
                 if (target == null || !equals(hosts.get(name))) {
                   throw new Unavailable("down");
