@@ -58,4 +58,4 @@ Models had read these in the code or seen them once, or had called these tests w
 | Most planted bugs and the small cells are only compiled | Open. Each needs up to hundreds of seeds, and CI has no room |
 | A cold rerun of a warm night is not tested at its cap | No safe fix. `--cold` uses no proofs, so it needs records that the night didn't |
 | `BacktestTest` compacts before its night | Open, and not tried. Holders tidy their proofs each in its own time, so their files can't be compared under a bundle |
-| By default one late row fetches the whole table | No safe fix, by reading. Without versions, only a row's values can show that it changed |
+| By default one late row fetches the whole table | Fixed in 0.5.0 by [settled ranges](settled-ranges.md): only the late row's range travels. A text feature without `--decimal` still has all rows read |

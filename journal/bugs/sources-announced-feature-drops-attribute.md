@@ -12,4 +12,4 @@
 
 A second tester read that the note of a bank without times outlived an undo which brought some back. It no longer does.
 
-**Cost.** Such a load's ids are joined with the stored ones once more, if it replaces any. A dry run only warns of stripping.
+**Cost.** Such a load's ids are joined with the stored ones once more, if it replaces any.

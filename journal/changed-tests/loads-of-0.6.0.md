@@ -1,6 +1,6 @@
 # Tests of loads that 0.6.0 changed
 
-The fixer, a model, lists them here. No second model has ruled on them yet.
+The fixer, a model, lists them here. [A second model has ruled on them](second-reading-of-0.6.0.md).
 
 | Test | Change |
 |---|---|
@@ -12,4 +12,4 @@ The fixer, a model, lists them here. No second model has ruled on them yet.
 | `StrippingTest`, `TimesAsVersionsTest` | A helper takes more arguments |
 | `RivalsTest.norARepeatedLoadThatAnEarlierReleaseStored` | Its made-up old commit drops the catalog's life too, as those of other tests do. With it, the commit was not applied, and the test failed. The assertions are the same |
 
-`MissingRecordsTest.aLoadWithoutItsTimeColumnDrawsAWarning` expected a dry run to pass where the load is refused. It now expects the refusal, and the warning for a new id. It has had no second reader.
+`MissingRecordsTest.aLoadWithoutItsTimeColumnDrawsAWarning` expected a dry run to pass where the load is refused. It now expects the refusal, and the warning for a new id.

@@ -1,6 +1,6 @@
 # The tests of wiped files
 
-[A second reader](worst-bugs-of-0.5.0.md) judged two tests looser than before format 3, since both their files were forced to one seal. These replace them, and have had no second reader yet.
+[A second reader](worst-bugs-of-0.5.0.md) judged two tests looser than before format 3, since both their files were forced to one seal. These replace them, and [are stricter](second-reading-of-0.6.0.md).
 
 - `WipeTest.exceptForItsNameAWipedFileIsTheSameWhateverTheRowsWere`
 - `PieceAttributesTest.aWipedBodyIsTheSameWhateverTheErasedAttributesWere`

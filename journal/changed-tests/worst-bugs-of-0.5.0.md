@@ -1,7 +1,6 @@
 # Tests that the fixes of 0.5.0's worst bugs changed
 
-Three testers, models that wrote none of the changes, read the differences from 9b6bd42f to b4b4ecfe. Those called looser are yet to be made as strict.
-Later changes have had no second reader. Among them, `LargeLoadTest` and the history's `CommandUser` pass `--accept-stripping`, and `StoreCommandsTest` a time zone.
+Three testers, models that wrote none of the changes, read the differences from 9b6bd42f to b4b4ecfe. [A later reading](second-reading-of-0.6.0.md) says what became of those called looser.
 
 ## Raft, pieces and reviews
 
