@@ -17,8 +17,9 @@ Testers that were models left these without a script. A model read the code for 
 | A change of policy at emptied machines leaves the restored bank with some defaults | Not run. By reading, recovery only ever tightens, as the manual says |
 | `aloof banks` calls a bank linked a moment before a restored ledger finds it behind | Fixed: it is `AWAY` until its report is judged (`RestoredLedgerTest.aRestoredLedgerCallsNoBankLinkedBeforeItHasJudgedIt`) |
 | A run that waits at the emptied hub stops a rebuild | It must, since the ledger can't tell that it was emptied. The refusal now names `aloof cancel`, and the runbook pauses the operator's jobs |
-| An emptied bank shows pseudonyms as its ids until it is restored | It has no key, and the manual says so. Unchanged |
-| An emptied, unlinked bank takes a restore from a revoked backup key | Open, by reading. It can't know of the revocation. The result answers nobody until the operator lets it take over |
+| An emptied bank shows pseudonyms as its ids until it is restored | It has no key. [`lacks` now says so](bugs/put-back-dates-key-anew.md) |
+| `unlistedSince` names the nights that a restored ledger has forgotten | [Fixed at the banks](bugs/restored-ledger-names-listed-nights.md) |
+| An emptied, unlinked bank takes a restore from a revoked backup key | [Fixed](bugs/emptied-bank-takes-revoked-backup-key.md) |
 | A drill's run fails under a tight budget or cap of the backup | Not run. The drill's own folder can change the policy |
 | `drill --hosts` | Not run |
 

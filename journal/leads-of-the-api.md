@@ -8,10 +8,10 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | **The API and sign-in** | |
 | A gateway's expired certificate gets an upload 400 | [Fixed](bugs/gateways-certificate-refuses-an-upload.md) |
 | A key's folder makes its first calls before it knows the revocations | Fixed earlier |
-| A key named `BANK-auditor` passes the token gate | [Fixed earlier](bugs/api-key-named-aloof-backup-skips-gate.md), but for [one that 0.5.0 gave out](bugs/old-key-keeps-folders-rights.md) |
+| A key named `BANK-auditor` passes the token gate | [Fixed earlier](bugs/api-key-named-aloof-backup-skips-gate.md), and for [one that 0.5.0 gave out](bugs/old-key-keeps-folders-rights.md) |
 | A loader's key reads the own list and has records scored | [Fixed earlier](bugs/chase-loader-key-reads-own-list.md) |
 | A lost own list is left out without a word, or stays hidden once it is back | [Fixed earlier](bugs/api-restored-own-list-stays-hidden.md) |
-| Folders from before a bank's first link have their key dated anew | Open. The code agrees, but it was not run. Such folders look like [emptied machines with a new key](bugs/emptied-hub-garbles-earlier-ids.md), and only a fingerprint of the key in the ledger could tell them apart |
+| Folders from before a bank's first link have their key dated anew | [Fixed](bugs/put-back-dates-key-anew.md) |
 | Python's `delete` takes no options, and takes bytes | [Fixed earlier](bugs/public-client-cannot-delete-verbatim-ids.md) |
 | A corrected, dropped record is exported with its old score and new values | No safe fix found. Its old values go with the earlier snapshot, and a row that read them while that lasts would change later. The row says `dropped`, the earlier list's export has the old values, and the manual now says which is which |
 | `v%61lue=` reaches the access log, which also notes an export that never was | [Fixed earlier](bugs/api-access-log-takes-encoded-value.md) |
@@ -42,7 +42,7 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | The dated report lacks two columns | [Fixed](bugs/dated-report-lacks-two-settings.md) |
 | `setup add` puts aloof's HTTPS certificate back | [Fixed](bugs/added-node-loses-own-https-certificate.md) |
 | A repeat of `setup site` keeps `record_traffic` | Not changed. A repeat keeps the proxy and the cap too, and a forgotten option should end no record. What kept a bank away is [fixed](bugs/manual-record-traffic-keeps-bank-away.md) |
-| `doctor` sends no hello, so a bank that is refused after the handshake passes | Open. A hello could take the link from the running gateway, so this needs a new call. `aloof status` gives the reason |
+| `doctor` sends no hello, so a bank that is refused after the handshake passes | [Fixed](bugs/doctor-passes-a-refused-bank.md) |
 | `doctor` advises firewalls to a bank that is not admitted | Fixed earlier: it names the admission too |
 | `doctor` dates all certificates by the node's own | Fixed: the HTTPS certificate counts too. `DoctorTest`, failed first |
 | `schema --agree` prints "Yet to agree" of the bank that just has | Fixed: it printed the ledger's word, which comes a moment later. `SchemaClientTest` |

@@ -1,7 +1,16 @@
 # A forgotten snapshot keeps a deleted record
 
-Open. The tester of the restores' fixes, a model, backed up the ledger, ran, lost the hub and restored it. It then deleted a record, retired every snapshot that was listed, and ran `aloof compact --end-undo`.
-That exited with 0, and the record's attribute was still in a piece. Without the run after the backup it was gone.
+**Found by** the tester of the restores' fixes, a model.
 
-[A fix](operator-ledger-restore-retires-last-night.md) has banks keep the snapshots that a restored ledger has forgotten. The hub neither lists nor retires them, and only the retirement of a later one releases them (`HistoryGaps.keeping`).
-By the code, cutting a snapshot and retiring it is the way out. There is no fix and no test yet.
+**Showed as** a deleted record's attribute in a piece, after a restore of the ledger, the retirement of every listed snapshot, and `aloof compact --end-undo` with exit 0.
+
+**Cause.** [An earlier fix](operator-ledger-restore-retires-last-night.md) has banks keep the snapshots that a restored ledger has forgotten. The hub neither listed nor retired them, and only the retirement of a later one released them.
+
+**Fix.** A bank names them in its answer to each page, and the ledger lists them, so that `aloof retire` and the retention treat them like any other (`ForgottenSnapshots`). The rule about a later one is gone.
+
+**Weighed, and not built.** Giving the ledger's record its banks would send it to them, in place of their own with its positions. So it has none, and the status names the retired ones.
+Letting `retire` take any number in a gap would have left the operator to guess them.
+
+**Test.** `RestoredLedgerTest.aBankKeepsASnapshotThatTheBackupLacksUntilItIsRetired`, by command and by retention.
+
+**Cost.** One more page on each link of a restored ledger, and a number in its status for each such snapshot, for good. One that only an absent bank keeps is listed when that bank links.

@@ -10,4 +10,5 @@
 
 **Test.** `KeyIssuerTest.aKeyThatAnEarlierReleaseGaveOutIsNotTheFoldersOwn`. All four cases failed first.
 
-**Left.** An auditor's key that was given out as `BANK-auditor` is the same as a trial's stored one. It has an auditor's rights, but also reads the bank's own lists, and doesn't wait with the given-out keys after a restart. The changelog says to replace it.
+**Later.** An auditor's key that was given out as `BANK-auditor` is the same as a trial's stored one, and still read the bank's own lists. Now no auditor's key does, and `aloof results --bank` uses the folder's client key.
+`RolesTest.anAuditorsKeyHasNoMoreRightsUnderTheNameOfATrials` compares the two names on every call. After a restart such a key still waits with the folder's keys, and not with the given-out ones. Either wait ends only once the revocations are known.

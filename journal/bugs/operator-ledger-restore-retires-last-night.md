@@ -12,4 +12,4 @@
 
 **Weighed, and not built:** seven days by the bank's clock. A log's entries must replay without a clock, and the retention is the operator's.
 
-**Cost.** Such a snapshot is kept as long as the first one after the restore. No run can use it.
+**Cost.** No run can use such a snapshot. Waiting for a later one [kept deleted records](forgotten-snapshot-keeps-deleted-record.md), so the ledger now lists and retires it, and the test has changed with that.

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,22 +57,38 @@ class RolesTest {
           .put("backup", new Caller(Role.BACKUP, "north", "saver"))
           .buildOrThrow();
 
-  @Test
-  void everyCallIsListedWithTheKeysThatMayMakeIt() throws IOException, IllegalAccessException {
-    SortedMap<String, String> calls = new TreeMap<>();
+  private static List<Method<?, ?>> calls() throws IllegalAccessException {
+    List<Method<?, ?>> calls = new ArrayList<>();
     for (JavaClass owner : PRODUCT) {
       for (JavaField each : owner.getFields()) {
         if (each.getRawType().isEquivalentTo(Method.class)
             && each.getModifiers().contains(JavaModifier.STATIC)) {
           Field field = each.reflect();
           field.setAccessible(true);
-          var call = (Method<?, ?>) field.get(null);
-          Set<String> keys = Maps.filterValues(KEYS, call::admits).keySet();
-          calls.put(call.name(), keys.equals(KEYS.keySet()) ? "all" : String.join(" ", keys));
+          calls.add((Method<?, ?>) field.get(null));
         }
       }
     }
+    return calls;
+  }
+
+  @Test
+  void everyCallIsListedWithTheKeysThatMayMakeIt() throws IOException, IllegalAccessException {
+    SortedMap<String, String> calls = new TreeMap<>();
+    for (Method<?, ?> call : calls()) {
+      Set<String> keys = Maps.filterValues(KEYS, call::admits).keySet();
+      calls.put(call.name(), keys.equals(KEYS.keySet()) ? "all" : String.join(" ", keys));
+    }
     assertListed(listed(CALL_CELLS), calls);
+  }
+
+  /** Earlier releases gave that name to anyone. */
+  @Test
+  void anAuditorsKeyHasNoMoreRightsUnderTheNameOfATrials() throws IllegalAccessException {
+    for (Method<?, ?> call : calls()) {
+      assertEquals(
+          call.admits(KEYS.get("auditor")), call.admits(Caller.ownAuditor("north")), call.name());
+    }
   }
 
   @Test

@@ -83,6 +83,9 @@ final class BankSession {
 
     volatile @Nullable BrokenInvariant broken;
 
+    /** Whether the bank has answered a page, and so named the forgotten snapshots that it keeps. */
+    private boolean synced;
+
     /** While the bank is awaited: since when it says that it can answer, or 0. */
     private volatile long ableSince;
 
@@ -205,7 +208,11 @@ final class BankSession {
     List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
     Map<Long, PositionMark> ready = HeldSnapshots.pins(bank, fed.pinsChecked, lead);
     boolean asksAble = awaited && lead.scheduler.nanos() - fed.askAbleAt >= 0;
-    boolean news = page.getRevision() != page.getAfter() || !unpinned.isEmpty() || !ready.isEmpty();
+    boolean news =
+        page.getRevision() != page.getAfter()
+            || !unpinned.isEmpty()
+            || !ready.isEmpty()
+            || (!fed.synced && lead.history.status().getGapsCount() > 0);
     if (!fed.progress.isChecked() || !(news || asksAble)) {
       // It has heard how its last runs ended. Its next hello is told that it has left.
       if (!lead.ledger.members().names().contains(bank) && !isInARun()) {
@@ -241,8 +248,9 @@ final class BankSession {
         lead.write(LeaderTerm.command().setRetire(version));
       }
     }
+    HeldSnapshots.note(bank, ready.keySet(), reply, lead);
+    fed.synced = true;
     if (!ready.isEmpty()) {
-      HeldSnapshots.note(bank, ready.keySet(), reply.getLackedList(), lead);
       fed.pinsChecked.removeIf(lead.history::isGone);
       fed.pinsChecked.addAll(ready.keySet());
     }

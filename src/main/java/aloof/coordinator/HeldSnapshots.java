@@ -1,15 +1,16 @@
 package aloof.coordinator;
 
+import aloof.ledger.ForgottenSnapshots;
 import aloof.ledger.Records;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.SnapshotRecord;
-import java.util.List;
+import aloof.proto.SyncReply;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Finds out which ready snapshots a bank still holds, so that no other is shown as ready. */
+/** Finds out which ready snapshots a bank still holds, so that just those are shown as ready. */
 final class HeldSnapshots {
   private HeldSnapshots() {}
 
@@ -27,9 +28,12 @@ final class HeldSnapshots {
   }
 
   /** Writes the bank's answer to the ledger, if it is news. */
-  static void note(String bank, Set<Long> asked, List<Long> answer, LeaderTerm lead) {
-    Set<Long> lacked = Set.copyOf(answer);
-    var news = LedgerCommand.Holds.newBuilder().setBank(bank);
+  static void note(String bank, Set<Long> asked, SyncReply answer, LeaderTerm lead) {
+    Set<Long> lacked = Set.copyOf(answer.getLackedList());
+    var news =
+        LedgerCommand.Holds.newBuilder()
+            .setBank(bank)
+            .addAllForgotten(ForgottenSnapshots.unlisted(answer.getForgottenList(), lead.history));
     for (long version : asked) {
       boolean lackedBefore = lead.ledger.snapshot(version).getLackedByList().contains(bank);
       if (lacked.contains(version) && !lackedBefore) {
@@ -38,7 +42,7 @@ final class HeldSnapshots {
         news.addHeld(version);
       }
     }
-    if (news.getHeldCount() + news.getLackedCount() > 0) {
+    if (news.getHeldCount() + news.getLackedCount() + news.getForgottenCount() > 0) {
       lead.write(LeaderTerm.command().setHolds(news));
     }
   }

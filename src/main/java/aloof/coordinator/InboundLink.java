@@ -218,7 +218,9 @@ final class InboundLink implements Consumer<FromBank> {
     if (!hello.getWaiting() && !hello.getShutOut()) {
       LOG.log(Level.WARNING, "Turned away another copy of " + bank + ", at " + link.peer().name());
     }
-    dismiss(forGood ? ToBank.newBuilder().setShutOut(true) : ToBank.newBuilder().setWait(true));
+    // Emptied machines need the revocations to tell who may restore them.
+    var word = ToBank.newBuilder().setOwnNotes(revocations.trust().shared(bank));
+    dismiss(forGood ? word.setShutOut(true) : word.setWait(true));
   }
 
   /** A bank whose history is not the start of this ledger's has met another copy of the ledger. */

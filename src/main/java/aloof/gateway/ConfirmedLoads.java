@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Tells which stored loads are acknowledged. Only a gateway that has had the link since it started
- * knows, so a load may be called unconfirmed for too long, but never confirmed too early.
+ * Tells which stored loads are acknowledged. Only a gateway that has had the link knows, so a load
+ * may be called unconfirmed for too long, but never confirmed too early.
  *
  * @param members the addresses of the bank's gateways
  */

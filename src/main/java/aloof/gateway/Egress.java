@@ -51,7 +51,7 @@ final class Egress {
     send(FromBank.newBuilder().setReport(report));
   }
 
-  /** The catalog positions that were pinned for new snapshots. */
+  /** The catalog positions that were pinned for new snapshots, and which old ones it keeps. */
   void synced(long call, SyncReply reply) {
     send(FromBank.newBuilder().setCall(call).setSynced(reply).addAllAccounts(accounts.get()));
   }

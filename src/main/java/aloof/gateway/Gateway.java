@@ -8,8 +8,10 @@ import aloof.ledger.ListedIds;
 import aloof.ledger.RunResult;
 import aloof.link.TrustLog;
 import aloof.model.Entry;
+import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.proto.CatalogHead;
 import aloof.proto.Crossing;
 import aloof.proto.Explanation;
 import aloof.proto.LeaderReply;
@@ -33,7 +35,8 @@ import aloof.storage.load.StoredRecords;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.Int64Value;
+import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -58,6 +61,14 @@ public final class Gateway {
           LeaderReply.getDefaultInstance(),
           Set.of(Role.GATEWAY));
 
+  /** Why the coordinators turn the bank away, or the empty string. A hello would take the link. */
+  public static final Method<Empty, StringValue> REFUSAL =
+      new Method<>(
+          "gateway.Refusal",
+          Empty.getDefaultInstance(),
+          StringValue.getDefaultInstance(),
+          Set.of(Role.NODE, Role.GATEWAY));
+
   /**
    * Members and coordinators are given by address. The folder is for the disclosure log's index.
    */
@@ -80,6 +91,7 @@ public final class Gateway {
   private final Feed feed;
   private final SchemaKeeper schemas;
   private final Supplier<Schema> ids;
+  private final Supplier<CatalogHead> head;
   private final OwnListStore ownLists;
   private final BankSolver solver;
   private final RunHost host;
@@ -113,6 +125,7 @@ public final class Gateway {
       Consumer<Crossing> tap) {
     this.config = config;
     ids = () -> config.schema().with(BankSchemas.pseudonyms(bank.head()));
+    head = bank::head;
     this.log = log;
     this.incarnation = incarnation;
     this.scheduler = scheduler;
@@ -203,7 +216,6 @@ public final class Gateway {
     confirmer = new LoadConfirmer(network, config.members(), scheduler, false);
     confirmer.serve(endpoint, LoadConfirmer.CONFIRM, uplink::confirm);
     confirmer.serve(endpoint, LoadConfirmer.REVOCATION, uplink::confirmRevocations);
-    endpoint.serve(ConfirmedLoads.POSITION, (_, _) -> Int64Value.of(uplink.recordedPosition()));
     confirmer.serve(
         endpoint, LoadConfirmer.ORDER, new ListOrder(log, history, uplink, consortium)::obstacle);
     confirmer.serve(
@@ -212,6 +224,7 @@ public final class Gateway {
         new BeforeJoining(config.bank(), log, history, uplink)::obstacle);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
+    endpoint.serve(REFUSAL, (_, _) -> StringValue.of(uplink.refusal()));
     routes =
         new RouteCheck(
             config.members(), coordinators::addresses, log, dialer, network, endpoint, scheduler);
@@ -260,6 +273,13 @@ public final class Gateway {
         .toList();
   }
 
+  /** Whether the bank has lost the key that would turn this run's pseudonyms into its own ids. */
+  public boolean lacksKeyOf(RunRecord run) {
+    Pseudonyms key = schema().pseudonyms();
+    return head.get().getSchemas().getHadPseudonyms()
+        && (!key.areOn() || ListedIds.isOlder(history, run, bank(), key));
+  }
+
   /** The bank's own id for its own record, and the listed one for another bank's. */
   public String idAtHome(Entry entry) {
     return (entry.bank().equals(config.bank()) ? schema() : config.schema()).format(entry.id());
@@ -286,6 +306,11 @@ public final class Gateway {
   /** Whether this member holds a link to the leading coordinator. */
   public boolean linked() {
     return uplink.linked();
+  }
+
+  /** The last position that the ledger has confirmed to this member since it started, or 0. */
+  public long confirmedPosition() {
+    return uplink.recordedPosition();
   }
 
   /** Why the bank has no link, as far as this member can tell, or the empty string. */

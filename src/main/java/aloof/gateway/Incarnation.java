@@ -178,7 +178,12 @@ public final class Incarnation implements StateMachine {
     return self.getWaiting() || self.getShutOut();
   }
 
-  /** Throws while this copy is closed. It then hears of no revocation. */
+  /** Whether the coordinators have answered this copy, and so given it the bank's revocations. */
+  public boolean wasAnswered() {
+    return current().getAdmitted() || isTurnedAway();
+  }
+
+  /** Throws while this copy is closed. It may then lack revocations. */
   public void requireOpen() {
     check(() -> false);
   }

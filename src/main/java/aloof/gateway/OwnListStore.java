@@ -5,6 +5,7 @@ import aloof.ledger.History;
 import aloof.ledger.RunResult;
 import aloof.ledger.StandingQuestions;
 import aloof.ledger.Stored;
+import aloof.ledger.UnlistedHours;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.proto.BankTally;
@@ -43,8 +44,8 @@ public final class OwnListStore implements OwnLists, StateMachine {
           "gateway.OwnList",
           OwnListRequest.getDefaultInstance(),
           OwnListReply.getDefaultInstance(),
-          Set.of(Role.CLIENT, Role.AUDITOR),
-          /* ownOnly= */ Set.of(Role.CLIENT, Role.AUDITOR));
+          Set.of(Role.CLIENT),
+          /* ownOnly= */ Set.of(Role.CLIENT));
 
   private static final String NAME = "own-lists";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -118,7 +119,9 @@ public final class OwnListStore implements OwnLists, StateMachine {
                 .run(request.getRun())
                 .orElseThrow(() -> new Refusal(bank + " knows of no run " + request.getRun() + "."))
             : latest(request);
-    var reply = OwnListReply.newBuilder().setRun(Coverage.withAbsent(run, history));
+    var reply =
+        OwnListReply.newBuilder()
+            .setRun(Coverage.withAbsent(UnlistedHours.lessForgotten(run, history), history));
     if (RunResult.hasList(run)) {
       reply.setList(
           Stored.pack(find(run).map(atHome).orElseThrow(() -> new Refusal(whyMissing(run)))));

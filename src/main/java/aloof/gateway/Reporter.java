@@ -2,6 +2,7 @@ package aloof.gateway;
 
 import aloof.gateway.privacy.Privacy;
 import aloof.ledger.Members;
+import aloof.model.Pseudonyms;
 import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
 import aloof.proto.BankSpending;
@@ -12,6 +13,7 @@ import aloof.proto.IncarnationState;
 import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
 import aloof.proto.PositionMarks;
+import aloof.proto.Safeguards;
 import aloof.proto.SchemaChange;
 import aloof.raft.ReplicatedLog;
 import aloof.storage.catalog.Bank;
@@ -83,19 +85,31 @@ final class Reporter {
     return lacking;
   }
 
-  /** Emptied machines may have got their key before they heard of the positions that they lack. */
+  /**
+   * Emptied machines may have got their key before they heard of the positions that they lack.
+   * Folders from before the bank's first link look the same, but have the key that the ledger
+   * knows.
+   */
   void dateKey(BankProgress known, List<PositionMark> lacking) {
-    // A ledger that was rebuilt without the bank has no mark, and only its snapshots' positions.
-    long last =
-        Members.marks(known).findAny().isEmpty()
-            ? known.getHighest()
-            : lacking.stream().mapToLong(PositionMark::getPosition).max().orElse(0);
+    Safeguards kept = known.getSafeguards();
+    boolean same = kept.getKeyDigest() == BankSchemas.pseudonyms(bank.head()).digest();
+    long last = same ? kept.getKeyMadeAt() : lastLost(known, lacking);
     if (usesPseudonyms() && last > 0) {
       if (bank.position() <= last) {
         bank.skipTo(last + Bank.SKIPPED_POSITIONS);
       }
       bank.change(SchemaChange.newBuilder().setKeyMadeAt(last));
+      if (!same && kept.getPseudonyms() && !kept.getPseudonymsUnused()) {
+        bank.change(SchemaChange.newBuilder().setHadPseudonyms(true));
+      }
     }
+  }
+
+  /** A ledger that was rebuilt without the bank has no mark, and only its snapshots' positions. */
+  private static long lastLost(BankProgress known, List<PositionMark> lacking) {
+    return Members.marks(known).findAny().isEmpty()
+        ? known.getHighest()
+        : lacking.stream().mapToLong(PositionMark::getPosition).max().orElse(0);
   }
 
   Optional<BankSpending> unreported(BankSpending kept) {
@@ -142,7 +156,7 @@ final class Reporter {
     // First, so that the rest is no older than the load that it names.
     PositionMark mark = bank.lastMark();
     CatalogHead head = bank.head();
-    boolean pseudonyms = BankSchemas.pseudonyms(head).areOn();
+    Pseudonyms pseudonyms = BankSchemas.pseudonyms(head);
     CatalogSchemas schemas = head.getSchemas();
     if (schemas.hasAgreed()) {
       report
@@ -159,8 +173,10 @@ final class Reporter {
             privacy
                 .safeguards()
                 .addAllRevokedTokens(revoked.ids())
-                .setPseudonyms(pseudonyms)
-                .setPseudonymsUnused(pseudonyms && head.getNewestBegun() == 0));
+                .setPseudonyms(pseudonyms.areOn())
+                .setPseudonymsUnused(pseudonyms.areOn() && head.getNewestBegun() == 0)
+                .setKeyDigest(pseudonyms.digest())
+                .setKeyMadeAt(schemas.getKeyMadeAt()));
   }
 
   private boolean usesPseudonyms() {

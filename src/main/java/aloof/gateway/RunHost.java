@@ -1,6 +1,7 @@
 package aloof.gateway;
 
 import aloof.gateway.privacy.Privacy;
+import aloof.ledger.ForgottenSnapshots;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -183,6 +184,7 @@ final class RunHost {
     scheduler.join(copied);
     request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
     reply.addAllLacked(lacked(request.getReadyMap()));
+    reply.addAllForgotten(ForgottenSnapshots.keptIn(history));
     // A bank without room for loads is not ready, but it can answer.
     reply.setAble(request.getAsksAble() && bank.health().getFewestCopies() > 0);
     return reply.setRevision(history.wantsAfter()).build();

@@ -141,6 +141,11 @@ final class Uplink {
     return trouble.describe(tries.values().stream().anyMatch(tried -> tried.link.isAnswered()));
   }
 
+  /** Why the coordinators won't link the bank. Empty unless they have told this member so. */
+  String refusal() {
+    return isAnswered() ? trouble() : "";
+  }
+
   /** Passes a request of the bank's staff to the leading coordinator. */
   LeaderReply ask(LeaderRequest request) {
     Connection connection = current;
@@ -524,9 +529,10 @@ final class Uplink {
       }
     }
 
-    private void standDown(boolean forGood) {
+    private void standDown(ToBank word) {
       try {
-        if (forGood) {
+        trust.add(word.getOwnNotes().getNotesList());
+        if (word.hasShutOut()) {
           incarnation.shutOut(self);
         } else {
           incarnation.awaitTheOperator(self);
@@ -635,7 +641,7 @@ final class Uplink {
       } else if (message.hasReadCopy()) {
         scheduler.start("send the history back", () -> sendCopy(message));
       } else if (message.hasWait() || message.hasShutOut()) {
-        scheduler.start("stand down", () -> standDown(message.hasShutOut()));
+        scheduler.start("stand down", () -> standDown(message));
       } else if (message.hasCoordinators()) {
         boolean fromLeader = welcome != null;
         scheduler.start("note the coordinators", () -> note(message.getCoordinators(), fromLeader));

@@ -541,7 +541,9 @@ public final class History {
    */
   public synchronized void follow(HistoryPage page, int format) {
     UnaryOperator<SnapshotRecord> forgotten =
-        format > 5 ? HistoryGaps.keeping(page, status.getSchemasList()) : HistoryGaps::retired;
+        format > 5
+            ? ForgottenSnapshots.keeping(this, status.getSchemasList())
+            : HistoryGaps::retired;
     if (recopied.isEmpty()
         && page.getStatus().getRevision() > revision
         && !page.getStatus().getGapsList().containsAll(status.getGapsList())) {

@@ -1,9 +1,7 @@
 package aloof.ledger;
 
 import aloof.proto.HistoryGap;
-import aloof.proto.HistoryPage;
 import aloof.proto.RunRecord;
-import aloof.proto.SchemaVersion;
 import aloof.proto.SnapshotRecord;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
@@ -95,31 +93,6 @@ final class HistoryGaps {
 
   static SnapshotRecord retired(SnapshotRecord snapshot) {
     return snapshot.toBuilder().setState(SnapshotRecord.State.RETIRED).build();
-  }
-
-  /**
-   * A bank's lists need their snapshots for values and cases. The ledger can't retire one that it
-   * has forgotten, so that goes with the next later one.
-   *
-   * @param schemas the copy's before this page, since the ledger may use their numbers again
-   */
-  static UnaryOperator<SnapshotRecord> keeping(HistoryPage page, List<SchemaVersion> schemas) {
-    long retiredUpTo =
-        page.getSnapshotsList().stream()
-            .filter(snapshot -> snapshot.getState() == SnapshotRecord.State.RETIRED)
-            .mapToLong(SnapshotRecord::getVersion)
-            .max()
-            .orElse(0);
-    return snapshot -> {
-      int version = Schemas.versionOf(snapshot);
-      boolean hasSchema = version == 1 || snapshot.hasForgottenSchema();
-      if (snapshot.getVersion() < retiredUpTo || (!hasSchema && version > schemas.size())) {
-        return retired(snapshot);
-      }
-      return hasSchema
-          ? snapshot
-          : snapshot.toBuilder().setForgottenSchema(schemas.get(version - 1)).build();
-    };
   }
 
   static boolean inGap(History history, ToLongFunction<HistoryGap> last, long number) {

@@ -121,6 +121,7 @@ public final class Members {
     if (reported.getPseudonyms()) {
       boolean used = kept.getPseudonyms() && !kept.getPseudonymsUnused();
       kept.setPseudonyms(true).setPseudonymsUnused(!used && reported.getPseudonymsUnused());
+      kept.setKeyDigest(reported.getKeyDigest()).setKeyMadeAt(reported.getKeyMadeAt());
     }
     // Under the same key, the bank may hold a stricter policy that it made of this one.
     if (reported.getPolicyChange() != 0 && reported.getPolicyChange() != kept.getPolicyChange()) {

@@ -2,6 +2,7 @@ package aloof.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
@@ -50,6 +51,13 @@ public final class Pseudonyms {
   /** Whether the records at this position were stored without this key. */
   public boolean cameAfter(long position) {
     return areOn() && position <= madeAt;
+  }
+
+  /**
+   * Tells keys apart, and is 0 without one. A key is 256 random bits, so this doesn't reveal it.
+   */
+  public long digest() {
+    return areOn() ? Hashing.sha256().hashBytes(key.toByteArray()).asLong() | 1 : 0;
   }
 
   /** The same mapping, for a thread that uses it too often to contend with others. */

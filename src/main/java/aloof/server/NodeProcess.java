@@ -2,6 +2,7 @@ package aloof.server;
 
 import aloof.gateway.BacktestService;
 import aloof.gateway.CertificateNotary;
+import aloof.gateway.ConfirmedMark;
 import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
 import aloof.gateway.RevokedTokens;
@@ -164,6 +165,9 @@ public final class NodeProcess {
     ViewRelay.serve(guarded, state);
     Gateway gateway = newGateway(seat, guarded, bank, incarnation, state);
     gate.complete(gateway.tokens());
+    var confirmed =
+        new ConfirmedMark(context.data.resolve("confirmed"), bank, gateway::confirmedPosition);
+    confirmed.serve(guarded);
     gateway.tokens().whenOpen(context.trust::markCompleteUnder);
     store.answerNodes(
         seat,
@@ -182,6 +186,7 @@ public final class NodeProcess {
     return new SeatKeeper.Duties(
         () -> {
           gateway.start();
+          seat.scheduler.keep("confirmed mark", () -> confirmed.saveForever(seat.scheduler));
           seat.scheduler.keep("clocks", state::compareClocksForever);
           seat.scheduler.keep("erased notes", state::purgeErasedNotesForever);
           context.scheduler.start("https", () -> web.serve(context.scheduler));
@@ -197,8 +202,9 @@ public final class NodeProcess {
   }
 
   /**
-   * Has given-out keys wait for the link, as tokens do. An emptied copy may never get one, and can
-   * still be restored.
+   * Has given-out keys wait for the link, as tokens do. An emptied copy may never get one, so for
+   * its restore any answer of the coordinators will do. A revoked key can pass one call while that
+   * answer is applied, and a restore takes several.
    */
   private Endpoint behind(
       CompletableFuture<TokenGate> gate, Incarnation incarnation, Endpoint open) {
@@ -215,7 +221,9 @@ public final class NodeProcess {
                 if (!restores.getAsBoolean()) {
                   incarnation.requireOpen();
                 }
-                gate.join().admitKey(restores);
+                gate.join()
+                    .admitKey(
+                        () -> restores.getAsBoolean() && (!isEmpty() || incarnation.wasAnswered()));
               }
               return handler.apply(caller, request);
             });

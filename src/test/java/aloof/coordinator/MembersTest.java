@@ -57,6 +57,8 @@ class MembersTest {
       assertEquals(List.of("bank-01", "bank-02"), banks(two));
       assertEquals(68, two.get("records").longValue());
       assertTrue(cluster.run("status").ok().out().contains("refuse bank-03: It was removed"));
+      Path config = cluster.local().layout().config("bank-03-node-01");
+      assertTrue(Aloof.run("doctor", config).exits(1).out().contains("It was removed"));
       // It has restarted, and will never link again.
       Aloof.run("token", "resume", "--cluster", cluster.dir(), "--bank", "bank-03").ok();
       String latest = cluster.folder().apis("bank-03").getFirst() + "/v1/results/latest";

@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.index.store.Memory;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.ledger.Members;
 import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
 import aloof.link.TrustLog;
 import aloof.model.Entry;
+import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -31,6 +33,7 @@ import aloof.proto.FromBank;
 import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
 import aloof.proto.Incarnations;
+import aloof.proto.LedgerCommand;
 import aloof.proto.LinkHello;
 import aloof.proto.Measure;
 import aloof.proto.Points;
@@ -39,6 +42,7 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
+import aloof.proto.SchemaChange;
 import aloof.proto.Seating;
 import aloof.proto.SignedNotes;
 import aloof.proto.SnapshotRecord;
@@ -60,6 +64,7 @@ import aloof.solve.bank.Notary;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.piece.FileDisk;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +76,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A one-node bank in virtual time, with the test playing the coordinators. */
 class GatewayTest {
@@ -85,6 +92,7 @@ class GatewayTest {
   private final Map<String, Dial> dials = new TreeMap<>();
   private final History ledger = new History(new MemoryFiles());
   private final MemoryLog log = new MemoryLog();
+  private final TrustLog trust = new TrustLog(log, _ -> true);
   private final MemoryTokens tokens = new MemoryTokens();
   private final BankSpending.Builder spent = BankSpending.newBuilder();
   private BankProgress known = BankProgress.getDefaultInstance();
@@ -133,7 +141,7 @@ class GatewayTest {
             port,
             port,
             process,
-            new TrustLog(log, _ -> true),
+            trust,
             _ -> Notary.NONE,
             _ -> {});
     node.start();
@@ -393,6 +401,35 @@ class GatewayTest {
 
     log.leads = false;
     assertTrue(complaint().startsWith("The gateways of a have no quorum"));
+  }
+
+  @Test
+  void aCopyThatMustWaitHasItsRevocationsBeforeItCountsAsAnswered() {
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(1));
+    var note = Authority.create("a").sign(TrustNote.newBuilder().setShared(true).build());
+    var notes = SignedNotes.newBuilder().addNotes(note);
+    dials.get("c1").receiver.accept(ToBank.newBuilder().setWait(true).setOwnNotes(notes).build());
+    assertTrue(sim.runUntil(() -> gateway.closed().isPresent(), Duration.ofSeconds(1)));
+    assertEquals(List.of(note), trust.notes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatTheLedgerKnowsKeepsItsDateAndAnotherIsDatedAnew(boolean same) {
+    ByteString key = ByteString.copyFrom(new byte[Pseudonyms.KEY_BYTES]);
+    process.start("on", () -> node.bank().change(SchemaChange.newBuilder().setPseudonymKey(key)));
+    assertTrue(sim.runUntil(() -> gateway.schema().pseudonyms().areOn(), Duration.ofSeconds(1)));
+    var report = LedgerCommand.Report.newBuilder().setReport(relink());
+    var progress = Members.after(known, report).toBuilder().setHighest(8);
+    progress.getMarkBuilder().setPosition(8).setStamp(1);
+    if (!same) {
+      progress.getSafeguardsBuilder().setKeyDigest(7);
+    }
+    known = progress.build();
+
+    assertEquals(1, relink().getLackingCount());
+    assertEquals(!same, gateway.schema().pseudonyms().cameAfter(8));
   }
 
   private BankReport relink() {

@@ -201,8 +201,9 @@ final class Referee {
     var versions =
         Schemas.orFirst(history.status().getSchemasList(), world.plan.schema().toMessage());
     for (SnapshotRecord snapshot : history.snapshots(Integer.MAX_VALUE)) {
-      // A bank may get a snapshot a page before its schema.
-      if (Schemas.versionOf(snapshot) <= versions.size()
+      // A bank may get a snapshot a page before its schema, and a ledger only lists forgotten ones.
+      if (snapshot.getBanksCount() > 0
+          && Schemas.versionOf(snapshot) <= versions.size()
           && !(history.isForgotten(snapshot.getVersion())
               && history.isGone(snapshot.getVersion()))) {
         var version =

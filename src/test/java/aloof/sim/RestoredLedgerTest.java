@@ -14,6 +14,7 @@ import aloof.proto.FromBank;
 import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
 import aloof.sim.World.Site;
 import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
@@ -140,8 +141,9 @@ class RestoredLedgerTest {
     return line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind(bank.name);
   }
 
-  @Test
-  void aBankKeepsASnapshotThatTheBackupLacksUntilALaterOneIsRetired() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBankKeepsASnapshotThatTheBackupLacksUntilItIsRetired(boolean byRetention) {
     line.list();
     SimRaft.Saved backup = line.world.ledger.backUp();
     Schema later = Schema.numbered(39, false);
@@ -163,8 +165,14 @@ class RestoredLedgerTest {
     assertEquals(Optional.of(1), explained);
     bank.gateways.values().forEach(each -> assertEquals(later, each.schemas().of(forgotten)));
 
-    long next = snapshotOfAList();
-    line.perform(() -> line.trial.analyst.client().retire(next));
+    SnapshotRecord listed = line.obtain(() -> line.trial.analyst.client().snapshots(1)).getFirst();
+    assertEquals(forgotten, listed.getVersion());
+    assertEquals(SnapshotRecord.State.READY, listed.getState());
+    if (byRetention) {
+      change(ChangeSettings.newBuilder().setRetentionMillis(1000));
+    } else {
+      line.perform(() -> line.trial.analyst.client().retire(forgotten));
+    }
     line.sim.runFor(Duration.ofSeconds(10));
     bank.gateways.values().forEach(each -> assertTrue(each.history().isGone(forgotten)));
   }

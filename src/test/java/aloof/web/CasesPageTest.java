@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.testing.Eventually;
-import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -348,9 +347,10 @@ class CasesPageTest {
 
   @Test
   @Order(4)
-  @KnownBug("pages-restart-forgets-confirmations")
   void aLoadStaysConfirmedThroughARestartWithoutTheLink() {
     browser.signIn(admin, "admin");
+    Eventually.holds(
+        "the mark", () -> Files.exists(cluster.dataDir("bank-02-node-01").resolve("confirmed")));
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "bank-02-node-01");
     cluster.local().start("bank-02-node-01");
     JsonNode loads = cluster.run("loads", "--bank", "bank-02", "--json").json().path("loads");

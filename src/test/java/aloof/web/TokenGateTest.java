@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
 import aloof.proto.RecordQuery;
 import aloof.server.setup.ClusterFolder;
 import aloof.storage.catalog.BankCalls;
@@ -165,6 +166,8 @@ class TokenGateTest {
       Path auditor = own.issueKey(BANK, "auditor", "ann", folder.resolve("ann"));
       Path stolen = own.issueKey(BANK, "backup", "stolen", folder.resolve("stolen"));
       Path sound = own.issueKey(BANK, "backup", "sound", folder.resolve("sound"));
+      // Its folder never hears of the revocation, and so brings none along.
+      Path spare = own.issueKey(BANK, "backup", "stolen", folder.resolve("spare"));
       admin.send("POST", "/v1/loads", "id,f0\n1,1\n").ok();
       Path copy = own.backUp(node);
       own.up();
@@ -186,6 +189,22 @@ class TokenGateTest {
       assertNotEquals(0, with(auditor, "policy", "--cap", 99_999).exit());
       assertTrue(admin.get("/v1/cap").ok().path("records").isMissingNode());
       with(sound, "record", "--id", 1).ok();
+
+      // Emptied machines know of no revocation at all.
+      own.local().down();
+      own.wipe(node);
+      own.local().start(node);
+      try (ClusterFolder thief = ClusterFolder.open(spare)) {
+        var begin = CatalogCommand.newBuilder().setBeginRestore(1).build();
+        Eventually.holds(
+            "the gate",
+            () ->
+                assertThrows(
+                        Unavailable.class,
+                        () -> thief.askMembers(BANK, thief.backup(BANK), BankCalls.COMMAND, begin))
+                    .toString()
+                    .contains("honors no token"));
+      }
     }
   }
 

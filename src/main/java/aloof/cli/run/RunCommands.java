@@ -267,7 +267,7 @@ public final class RunCommands {
       try (ClusterFolder folder = cluster.open()) {
         while (true) {
           OwnListReply own =
-              folder.askMembers(bank, folder.auditor(bank), OwnListStore.READ, request.build());
+              folder.askMembers(bank, folder.bank(bank), OwnListStore.READ, request.build());
           if (!waits || own.getRun().getStatus() != RunRecord.Status.RUNNING) {
             return RunPrinter.print(
                 new RunResult(

@@ -1,6 +1,7 @@
 package aloof.server.process;
 
 import aloof.gateway.CoordinatorAddresses;
+import aloof.gateway.Gateway;
 import aloof.kernel.VectorSupport;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -15,6 +16,7 @@ import aloof.rpc.Dialer;
 import aloof.rpc.GrpcNetwork;
 import aloof.rpc.KeyChain;
 import aloof.rpc.Link;
+import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Traffic;
 import aloof.task.Scheduler;
@@ -24,6 +26,8 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import com.google.protobuf.StringValue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -42,6 +46,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -292,8 +297,34 @@ public final class Doctor {
               report("peers", Grade.OK, "%s answers.", name);
             }
           });
+      if (!credentials.self().bank().isEmpty()) {
+        admission(seats, network, scheduler);
+      }
       clock(skews);
     }
+  }
+
+  /** The coordinators refuse a bank only after its hello, so the gateway that dials is asked. */
+  private void admission(Seats seats, Network network, Scheduler scheduler) {
+    askGateways(Gateway.REFUSAL, seats, network, scheduler)
+        .map(StringValue::getValue)
+        .filter(why -> !why.isEmpty())
+        .findFirst()
+        .ifPresent(why -> report("peers", Grade.FAIL, "%s", why));
+  }
+
+  /** One that doesn't answer gives the default. */
+  private static <R extends Message> Stream<R> askGateways(
+      Method<Empty, R> method, Seats seats, Network network, Scheduler scheduler) {
+    return seats.addresses().stream()
+        .map(
+            gateway ->
+                network
+                    .call(gateway, method, method.request(), PATIENCE)
+                    .exceptionally(_ -> method.reply()))
+        .toList()
+        .stream()
+        .map(scheduler::join);
   }
 
   /** The config's addresses by name, with the moves that any of the bank's gateways knows of. */
@@ -301,16 +332,7 @@ public final class Doctor {
     Map<String, String> addresses = new LinkedHashMap<>();
     config.getCoordinatorsList().forEach(peer -> addresses.put(peer.getName(), peer.getAddress()));
     if (!addresses.isEmpty()) {
-      seats.addresses().stream()
-          .map(
-              gateway ->
-                  network
-                      .call(
-                          gateway, CoordinatorAddresses.READ, Empty.getDefaultInstance(), PATIENCE)
-                      .exceptionally(_ -> Seating.getDefaultInstance()))
-          .toList()
-          .stream()
-          .map(scheduler::join)
+      askGateways(CoordinatorAddresses.READ, seats, network, scheduler)
           .max(Comparator.comparingLong(Seating::getVersion))
           .map(CoordinatorAddresses::moved)
           .orElseThrow()

@@ -23,7 +23,8 @@ public record KeyGate(TrustKeeper trust) {
           "gateway.Coordinators",
           "gateway.CoordinatorsReached",
           "gateway.HonorsTokens",
-          "gateway.Linked");
+          "gateway.Linked",
+          "gateway.Refusal");
 
   public void admit(Caller caller, Method<?, ?> method) {
     String name = method.name();

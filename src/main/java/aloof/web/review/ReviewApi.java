@@ -48,7 +48,7 @@ public final class ReviewApi {
   private static final Duration RECORD_PATIENCE = Duration.ofSeconds(1);
 
   static final String LACKS =
-      "Names an own list that the bank has lost, of this run or the one that it is compared with.";
+      "Names an own list or a key for pseudonyms that the bank has lost, of this run or the one that it is compared with.";
 
   private static final String DETAILS =
       "Of own records' times and attributes. Ask again while they are pending.";

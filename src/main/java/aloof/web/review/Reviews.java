@@ -22,6 +22,7 @@ import aloof.web.review.Explanations.Found;
 import aloof.web.review.ListedRecords.Details;
 import aloof.web.run.RunFinder;
 import aloof.web.state.Verdicts;
+import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -64,7 +65,7 @@ public final class Reviews {
   /**
    * All that a comparison depends on.
    *
-   * @param lacks which of the two own lists the bank has lost
+   * @param lacks what the bank has lost of the two runs
    */
   record Key(long run, Optional<Long> previous, Pseudonyms pseudonyms, @Nullable String lacks) {}
 
@@ -117,14 +118,31 @@ public final class Reviews {
             lacks(Stream.concat(Stream.of(run), previous.stream()))));
   }
 
-  /** Names those of these runs' own lists that the bank has lost, if any. */
+  /** Says which of these runs' own lists and own ids the bank has lost, if any. */
   @Nullable String lacks(Stream<RunRecord> read) {
-    List<RunRecord> lost = read.filter(gateway.ownLists()::isLost).toList();
+    List<RunRecord> all = read.toList();
+    return Strings.emptyToNull(
+        (lostLists(all.stream().filter(gateway.ownLists()::isLost).toList())
+                + lostIds(all.stream().filter(gateway::lacksKeyOf).toList()))
+            .strip());
+  }
+
+  private String lostIds(List<RunRecord> lost) {
+    return lost.isEmpty()
+        ? ""
+        : " %s has lost the key of its pseudonyms, so in %s its records have the ids that other sites see, and not its own."
+            .formatted(gateway.bank(), named(lost.stream()));
+  }
+
+  private static String named(Stream<RunRecord> runs) {
+    return runs.map(run -> "run " + RunFinder.id(run)).collect(joining(", "));
+  }
+
+  private String lostLists(List<RunRecord> lost) {
     if (lost.isEmpty()) {
-      return null;
+      return "";
     }
-    String others =
-        lost.stream().skip(1).map(run -> "run " + RunFinder.id(run)).collect(joining(", "));
+    String others = named(lost.stream().skip(1));
     return gateway.ownLists().whyMissing(lost.getFirst())
         + (others.isEmpty() ? "" : " The same holds for " + others + ".");
   }

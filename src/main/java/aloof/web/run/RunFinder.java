@@ -11,6 +11,7 @@ import aloof.ledger.RunJson;
 import aloof.ledger.RunJson.Run;
 import aloof.ledger.RunResult;
 import aloof.ledger.StandingQuestions;
+import aloof.ledger.UnlistedHours;
 import aloof.model.Refusal;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
@@ -203,7 +204,8 @@ public final class RunFinder {
   }
 
   RunRecord withAbsent(RunRecord run) {
-    return Coverage.withAbsent(run, gateway.history());
+    return Coverage.withAbsent(
+        UnlistedHours.lessForgotten(run, gateway.history()), gateway.history());
   }
 
   List<Run> summaries(List<RunRecord> runs) {

@@ -407,8 +407,12 @@ class CasesTest {
     Eventually.holds("the bank to be behind", () -> cluster.run("status").out().contains("BEHIND"));
     Path one = file(row(1, 1, "", 1));
     assertTrue(home("ingest", one).exits(2).err().contains("lost the key"));
+    Http admin = Http.admin(cluster, "bank-01");
+    Eventually.holds("the history", () -> admin.get(LIST).status() == 200);
+    assertTrue(admin.get(LIST + "/export").is(200).text().contains("not its own"));
     home("pseudonyms", "--on").ok();
     home("ingest", one).ok();
+    assertTrue(admin.get(LIST + "/export").is(200).text().contains("not its own"));
   }
 
   @Test

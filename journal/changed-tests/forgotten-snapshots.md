@@ -1,0 +1,8 @@
+# Tests that changed with the listing of forgotten snapshots
+
+| Test | Change | Why |
+|---|---|---|
+| `RestoredLedgerTest.aBankKeepsASnapshotThatTheBackupLacksUntilALaterOneIsRetired` | Now `…UntilItIsRetired`. It requires that the hub lists the snapshot, and retires that one, by command and by retention | [The rule about a later one is gone](../bugs/forgotten-snapshot-keeps-deleted-record.md) |
+| `Referee.checkSchemas` | Skips a record without banks | The ledger's record of a forgotten snapshot has the lost ledger's schema number. The banks' own records are checked as before |
+| `AllowedFields` | Allows `SyncReply.forgotten` | Its three numbers came from the ledger |
+| `CasesPageTest.aLoadStaysConfirmedThroughARestartWithoutTheLink` | No known bug any more, and waits for the mark's file | [No load waits for that file](../bugs/pages-restart-forgets-confirmations.md) |
