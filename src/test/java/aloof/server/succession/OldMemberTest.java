@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Raft members of real processes come back with their folders from before their site's restore. */
 @Tag("long")
@@ -39,6 +40,7 @@ class OldMemberTest {
       }
       cluster.run("backup", "--ledger", "--to", dir.resolve("ledger")).ok();
       cluster.run("backup", "--bank", BANK, "--to", dir.resolve("bank")).ok();
+      JsonNode receipt = cluster.lastReceipt(BANK);
       // The old logs get the higher terms.
       cluster.local().down();
       cluster.up();
@@ -49,6 +51,8 @@ class OldMemberTest {
       COORDINATORS.forEach(cluster.local()::start);
       cluster.run("restore", "--ledger", "--from", dir.resolve("ledger")).ok();
       cluster.up();
+      // The runbook's step for restarted gateways, whose link the lost ledger may not have judged.
+      cluster.confirm(BANK, receipt);
       GATEWAYS.forEach(cluster::wipe);
       GATEWAYS.forEach(cluster.local()::start);
       cluster.run("restore", "--bank", BANK, "--from", dir.resolve("bank")).ok();
