@@ -21,7 +21,7 @@ Each figure is one run, on a machine that had other work.
    Raft's threads got no more of the core than any one of those handlers. Queries now share one founding, and one catch-up (`SharedRounds`).
 2. **Commands had no bound.** A member now works on eight at a time, and turns away one that has waited 10 s (`Turnstile`).
 3. **Heartbeats grew with the bank.** Beyond 64 machines their period now grows instead, and so does the silence that counts as down (`Heartbeats`).
-4. **A loader took its own slowness for the bank's.** With 200 loaders starting beside 200 nodes, some got too little CPU to finish a handshake in time, and gave up after 30 s. Patience now stands still while the process's socket threads are held up (`LoopClock`).
+4. **A loader took its own slowness for the bank's.** With 200 loaders starting beside 200 nodes, some got too little CPU to finish a handshake in time, and gave up after 30 s. Patience now stands still while the process's socket threads are held up (`LoopClock`). That holds for the wait for the ledger's confirmation too.
 
 ## Wrong guesses
 
@@ -37,12 +37,17 @@ Each of 200 loaders had 1,500 rows, and all started at once.
 |---|---|---|---|
 | Fixes 1 to 3, nodes warm | 196 committed within 168 s, and 4 failed at their first handshake | None new | After those 4 were repeated: committed in 50 s, and equal to the pooled one |
 | With patience from the first failure, nodes cold | 144 committed within 315 s, and 56 failed so | None new | Not run to its end |
+| a6c16962: fix 4, except for the confirmation. Nodes cold | 198 were confirmed within 543 s. 2 were stored, and gave up on the confirmation | None in the members' logs | After those 2 were repeated: committed in 138 s, and equal to the judge's |
 
-**Still open.** Fix 4 has not run with 200 loaders. A trial of one loader beside twelve busy loops settled nothing: without the fix it took 237 s, and with it, on another busy core, it was stopped after 420.
+The host, not a member, was the limit in that trial. Its load was 500 to 900, with 90,000 sockets open, since each loader and each node comes to call every node. A member used 34 to 42% of its core.
+
+A consortium of 50 banks of two machines, on a6c16962, took its 50 loads of 1,000 to 9,000 rows at once, within 33 s. Its list committed in 52 s, and equalled the judge's.
+
+**Still open.** The fix of the confirmation has not run with 200 loaders.
 Those loads were small, and so went as bundles. A real first load has a piece for each of 800 partitions. A trial of that used up the host's 32,768 process ids, since a loader has a thread for each machine.
-No trial of 55c1e011 got as far as its loads, for lack of CPU. The consortium of 50 banks has not been run.
+No trial of 55c1e011 got as far as its loads, for lack of CPU.
 
 ## Tests and cost
 
-`CatalogServiceTest` (all three cases failed before), `SharedRoundsTest`, `TurnstileTest`, `RosterTest`, `BankCallerTest` and `LoopClockTest`.
+`CatalogServiceTest` (all three cases failed before), `SharedRoundsTest`, `TurnstileTest`, `RosterTest`, `BankCallerTest`, `LoadConfirmerTest` (failed before) and `LoopClockTest`.
 In a bank of 200, a silent machine counts as down after 11 s instead of 3.5, and nodes hear of a commit up to 3 s later. A read that must be current may wait for two catch-ups.

@@ -182,12 +182,12 @@ public record LoadConfirmer(
   @CanIgnoreReturnValue
   private <T> T askAll(
       Function<String, CompletableFuture<T>> call, Duration patience, Supplier<String> failure) {
-    long start = scheduler.nanos();
+    long start = network.listenedNanos(scheduler);
     return new Failover<>(scheduler, members, Duration.ZERO, RETRY)
         .ask(
             call,
             _ -> {
-              if (scheduler.nanos() - start > patience.toNanos()) {
+              if (network.listenedNanos(scheduler) - start > patience.toNanos()) {
                 throw new Unavailable(failure.get());
               }
             });

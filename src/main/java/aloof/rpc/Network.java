@@ -1,5 +1,6 @@
 package aloof.rpc;
 
+import aloof.task.Scheduler;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -31,5 +32,13 @@ public interface Network {
    */
   default long stalledNanos() {
     return 0;
+  }
+
+  /**
+   * The clock for a caller's patience. It stands still while this process's sockets are held up: a
+   * loader that starts on a crowded core can take minutes over its own side of a handshake.
+   */
+  default long listenedNanos(Scheduler scheduler) {
+    return scheduler.nanos() - stalledNanos();
   }
 }

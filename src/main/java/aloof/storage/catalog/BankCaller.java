@@ -296,12 +296,9 @@ public final class BankCaller {
     return bestFirst(order, down);
   }
 
-  /**
-   * The clock for {@link #PATIENCE}. It stands still while this process's sockets are held up: a
-   * loader that starts on a crowded core can take minutes over its own side of a handshake.
-   */
+  /** The clock for {@link #PATIENCE}. */
   public long listenedNanos() {
-    return scheduler.nanos() - network.stalledNanos();
+    return network.listenedNanos(scheduler);
   }
 
   private <R> R askMembers(Duration headStart, Function<String, CompletableFuture<R>> call) {

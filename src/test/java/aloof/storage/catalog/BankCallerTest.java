@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.model.Unavailable;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
@@ -13,13 +12,11 @@ import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
 import aloof.proto.RoomReply;
 import aloof.rpc.Caller;
-import aloof.rpc.Method;
-import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.sim.SimNetwork;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
-import com.google.protobuf.Message;
+import aloof.testing.SlowStart;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,26 +67,7 @@ class BankCallerTest {
   @Test
   void aCallersOwnStallSpendsNoneOfItsPatience() {
     var direct = network.attach(loader, "slow", new Caller(Role.CLIENT, "bank", "slow"));
-    Network starting =
-        new Network() {
-          private boolean started;
-
-          @Override
-          public long stalledNanos() {
-            return started ? BankCaller.PATIENCE.toNanos() : 0;
-          }
-
-          @Override
-          public <Q extends Message, R extends Message> CompletableFuture<R> call(
-              String address, Method<Q, R> method, Q request, Duration timeout) {
-            if (started) {
-              return direct.call(address, method, request, timeout);
-            }
-            loader.sleep(BankCaller.PATIENCE.plusSeconds(1));
-            started = true;
-            return CompletableFuture.failedFuture(new Unavailable("The handshake timed out."));
-          }
-        };
+    var starting = new SlowStart(direct, loader, BankCaller.PATIENCE);
     var slow = new BankCaller(() -> List.of("node"), starting, loader);
     var answer = loader.fork("ask", () -> slow.askCatalog(BankCalls.PING, BankCalls.VOID));
     sim.runFor(Duration.ofMinutes(1));
