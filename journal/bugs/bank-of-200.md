@@ -37,7 +37,7 @@ Each of 200 loaders had 1,500 rows, and all started at once.
 |---|---|---|---|
 | Fixes 1 to 3, nodes warm | 196 committed within 168 s, and 4 failed at their first handshake | None new | After those 4 were repeated: committed in 50 s, and equal to the pooled one |
 | With patience from the first failure, nodes cold | 144 committed within 315 s, and 56 failed so | None new | Not run to its end |
-| a6c16962: fix 4, except for the confirmation. Nodes cold | 198 were confirmed within 543 s. 2 were stored, and gave up on the confirmation | None in the members' logs | After those 2 were repeated: committed in 138 s, and equal to the judge's |
+| a6c16962: fix 4, except for the confirmation. Nodes cold | 198 were confirmed within 543 s. 2 were stored, and gave up on the confirmation | None new up to 500 s: the leader kept its first link | After those 2 were repeated: committed in 138 s, and equal to the judge's |
 
 The host, not a member, was the limit in that trial. Its load was 500 to 900, with 90,000 sockets open, since each loader and each node comes to call every node. A member used 34 to 42% of its core.
 
