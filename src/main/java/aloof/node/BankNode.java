@@ -218,6 +218,7 @@ public final class BankNode {
               }
             }));
     chores.replaceAll(chore -> chore.after(this::requireInPlace));
+    chores.add(new Chore("end of idle runs", Duration.ofMinutes(1), solver::dropIdle));
     chores.addFirst(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
 
     if (log != null) {

@@ -271,7 +271,7 @@ public final class PolicyCommands {
               "cap",
               (status.defaultCap() == null ? "" : Text.format("%,d ", status.defaultCap()))
                   + Text.format(
-                      "distinct records a night; %,d used, and %,d by all runs in 24 hours",
+                      "distinct records a night; %,d used, and %,d by all runs in 24 hours. Other values or members make a record count again",
                       status.recordsInNight(), status.recordsIn24Hours()),
               "agreed",
               "may each draw on the cap for one list a night",

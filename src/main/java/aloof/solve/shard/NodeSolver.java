@@ -252,22 +252,30 @@ public final class NodeSolver {
 
   private synchronized Session enter(long run, ShardRequest request) {
     ended.check(run);
-    long now = scheduler.nanos();
-    Duration limit = run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
+    dropIdle(run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT);
     lastRun = Math.max(lastRun, run);
-    for (var others = sessions.values().iterator(); others.hasNext(); ) {
-      Session old = others.next();
-      if (now - old.usedAt > limit.toNanos() && old.calls == 0) {
-        others.remove();
-        // Its own step outlives a call in which a peer has failed.
-        old.run.end();
-      }
-    }
     Session session =
         sessions.computeIfAbsent(
             run, _ -> new Session(newRun(request), request.getQuestion().getAside()));
     session.calls++;
     return session;
+  }
+
+  /** To be called now and then, since a run holds other banks' candidates. */
+  public void dropIdle() {
+    dropIdle(IDLE_LIMIT);
+  }
+
+  private synchronized void dropIdle(Duration limit) {
+    long now = scheduler.nanos();
+    for (var all = sessions.values().iterator(); all.hasNext(); ) {
+      Session old = all.next();
+      if (now - old.usedAt > limit.toNanos() && old.calls == 0) {
+        all.remove();
+        // Its own step outlives a call in which a peer has failed.
+        old.run.end();
+      }
+    }
   }
 
   private synchronized void forget(long run) {

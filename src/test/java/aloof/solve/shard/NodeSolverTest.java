@@ -1,6 +1,7 @@
 package aloof.solve.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -246,6 +247,16 @@ class NodeSolverTest {
     long records = pulled.resultNow().getTo();
     assertTrue(records > 0);
     assertTrue(records * neighbors * Float.BYTES < Network.MAX_MESSAGE_BYTES, records + " records");
+  }
+
+  @Test
+  void anIdleRunIsDroppedWithoutAnotherRequest() {
+    peek(1, 1, 1);
+    node.dropIdle();
+    assertTrue(node.hasRuns());
+    skipped = Duration.ofMinutes(31);
+    node.dropIdle();
+    assertFalse(node.hasRuns());
   }
 
   @Test

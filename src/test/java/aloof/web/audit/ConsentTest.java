@@ -102,6 +102,7 @@ class ConsentTest {
       String policy = cluster.run("policy", "--bank", "bank-01").ok().out();
       assertTrue(policy.contains("top=1200,neighbors=50,window=1h"), policy);
       assertTrue(policy.contains("5,000 distinct records"), policy);
+      assertTrue(policy.contains("Other values or members make a record count again"), policy);
     }
   }
 
