@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class Doctor {
   public enum Grade {
     OK,
-    /** It may pass by itself, has time, or only costs speed. */
+    /** It may pass by itself, has time, only costs speed, or is the site's own choice. */
     WARN,
     FAIL
   }
@@ -93,6 +93,7 @@ public final class Doctor {
     doctor.ports();
     credentials.ifPresent(doctor::peers);
     doctor.vectors();
+    doctor.seal();
     return doctor.findings;
   }
 
@@ -368,6 +369,15 @@ public final class Doctor {
           skews.isEmpty()
               ? "No other machine answers, to compare it with."
               : "It agrees with the site's other machines.");
+    }
+  }
+
+  private void seal() {
+    if (config.getCoordinatorsCount() > 0 && files.memberAuthorities().isEmpty()) {
+      report(
+          "seal",
+          Grade.WARN,
+          "A dishonest coordinator could read all candidates. Have every bank set member_authorities.");
     }
   }
 

@@ -77,6 +77,23 @@ class DoctorTest {
   }
 
   @Test
+  void aNodeThatKnowsNoMembersAuthoritiesIsWarned() {
+    assertEquals(List.of(Doctor.Grade.WARN), ofTheSeal(NODE));
+    assertEquals(List.of(), ofTheSeal("coordinator-1"));
+    Configs.write(
+        layout.config(NODE),
+        config.toBuilder().setMemberAuthorities(config.getAuthorities()).build());
+    assertEquals(List.of(), ofTheSeal(NODE));
+  }
+
+  private List<Doctor.Grade> ofTheSeal(String process) {
+    return Doctor.examine(layout.config(process), null).stream()
+        .filter(finding -> finding.check().equals("seal"))
+        .map(Doctor.Finding::verdict)
+        .toList();
+  }
+
+  @Test
   void theCertificatesHoldUntilTheFirstOfThemEnds() throws IOException {
     Path https = layout.config(NODE).resolveSibling(config.getHttps().getCertificate());
     Path key = https.resolveSibling(config.getHttps().getKey());
