@@ -33,7 +33,7 @@ final class HeldSnapshots {
     var news =
         LedgerCommand.Holds.newBuilder()
             .setBank(bank)
-            .addAllForgotten(ForgottenSnapshots.unlisted(answer.getForgottenList(), lead.history));
+            .addAllForgotten(ForgottenSnapshots.news(answer.getForgottenList(), lead.history));
     for (long version : asked) {
       boolean lackedBefore = lead.ledger.snapshot(version).getLackedByList().contains(bank);
       if (lacked.contains(version) && !lackedBefore) {

@@ -6,6 +6,7 @@ import aloof.proto.SchemaVersion;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -57,20 +58,31 @@ public final class ForgottenSnapshots {
         .toList();
   }
 
-  /** Those that the ledger has yet to list, as far as it has room for them. */
-  public static List<ForgottenSnapshot> unlisted(List<ForgottenSnapshot> kept, History ledger) {
+  /**
+   * Those that the ledger has yet to list, as far as it has room for them, or to release. A rebuilt
+   * one may have another bank's retired record, whose revision this bank has long passed.
+   */
+  public static List<ForgottenSnapshot> news(List<ForgottenSnapshot> kept, History ledger) {
+    Set<Long> released = Set.copyOf(ledger.status().getReleasedList());
     return kept.stream()
         .filter(each -> ledger.isForgotten(each.getVersion()))
-        .filter(each -> ledger.snapshot(each.getVersion()).isEmpty())
+        .filter(each -> !released.contains(each.getVersion()))
+        .filter(
+            each ->
+                ledger.isGone(each.getVersion()) || ledger.snapshot(each.getVersion()).isEmpty())
         .limit(Math.max(0, MAX_KEPT - ledger.kept(State.READY).size()))
         .toList();
   }
 
-  static void list(List<ForgottenSnapshot> kept, History ledger) {
+  static void note(List<ForgottenSnapshot> kept, History ledger) {
     // The retention goes by the order of versions, so a later date would hold up the new ones.
     long restoredAt =
         ledger.status().getGapsList().stream().mapToLong(HistoryGap::getResumedAt).max().orElse(0);
-    for (ForgottenSnapshot each : unlisted(kept, ledger)) {
+    for (ForgottenSnapshot each : news(kept, ledger)) {
+      if (ledger.isGone(each.getVersion())) {
+        release(each.getVersion(), ledger);
+        continue;
+      }
       ledger.change(
           SnapshotRecord.newBuilder()
               .setVersion(each.getVersion())
@@ -82,9 +94,13 @@ public final class ForgottenSnapshots {
   }
 
   /** Tells the banks that a snapshot is retired, if its record can't. */
-  static void release(SnapshotRecord retired, History ledger) {
+  static void noteRetired(SnapshotRecord retired, History ledger) {
     if (retired.getBanksCount() == 0 && ledger.isForgotten(retired.getVersion())) {
-      ledger.change(ledger.status().toBuilder().addReleased(retired.getVersion()));
+      release(retired.getVersion(), ledger);
     }
+  }
+
+  private static void release(long version, History ledger) {
+    ledger.change(ledger.status().toBuilder().addReleased(version));
   }
 }

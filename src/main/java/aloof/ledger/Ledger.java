@@ -427,7 +427,7 @@ public final class Ledger implements StateMachine {
     }
     if (snapshot.getState() == State.READY) {
       history.change(snapshot.toBuilder().setState(State.RETIRED));
-      ForgottenSnapshots.release(snapshot, history);
+      ForgottenSnapshots.noteRetired(snapshot, history);
     }
   }
 

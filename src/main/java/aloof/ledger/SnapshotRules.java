@@ -73,7 +73,7 @@ public final class SnapshotRules {
     if (!members.names().contains(bank)) {
       return;
     }
-    ForgottenSnapshots.list(holds.getForgottenList(), history);
+    ForgottenSnapshots.note(holds.getForgottenList(), history);
     for (long version : holds.getHeldList()) {
       history.snapshot(version).ifPresent(snapshot -> note(bank, true, snapshot, history));
     }

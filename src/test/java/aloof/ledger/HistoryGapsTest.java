@@ -10,6 +10,7 @@ import aloof.proto.HistoryPage;
 import aloof.proto.LedgerCommand;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
+import aloof.proto.SnapshotRecord;
 import aloof.raft.MemoryFiles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -96,6 +97,29 @@ class HistoryGapsTest {
     assertEquals(test.history.list(test.ledger.run(run)), copy.list(test.ledger.run(run)));
     assertEquals(archived ? 206 : 1, copy.runs(Integer.MAX_VALUE).size());
     assertEquals(copy.revision(), copy.wantsAfter());
+  }
+
+  @Test
+  void aForgottenSnapshotGoesThoughARebuildHasItsRetirementFromAnotherBank() {
+    long version =
+        test.ledger
+            .run(test.commit(test.start(Ledger.OPERATOR, top(2))))
+            .getQuestion()
+            .getSnapshot();
+    History copy = new History(new MemoryFiles());
+    feed(copy);
+    SnapshotRecord retired = HistoryGaps.retired(test.ledger.snapshot(version));
+    test.restore(backup);
+    feed(copy);
+    assertEquals(1, ForgottenSnapshots.keptIn(copy).size());
+    HistoryPage rebuilt = test.history.saveRecent().toBuilder().addSnapshots(retired).build();
+    test.history.restore(rebuilt, test.history.saveIndex());
+
+    var holds = LedgerCommand.Holds.newBuilder().setBank("a");
+    test.apply(
+        LeaderTerm.command().setHolds(holds.addAllForgotten(ForgottenSnapshots.keptIn(copy))));
+    feed(copy);
+    assertTrue(copy.isGone(version));
   }
 
   @Test
