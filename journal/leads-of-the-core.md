@@ -8,8 +8,8 @@ Models had read these in the code or seen them once, or had called these tests w
 | A log in parts overdraws the credit | [Fixed](bugs/solve-log-in-parts-overdraws-credit.md) |
 | A pass without guidance | [Fixed](bugs/solve-pass-without-guidance.md) |
 | A pull of over 64 MiB | [Fixed](bugs/solve-pull-passes-the-largest-message.md) |
-| Hints are kept by k, not by question | Open, and shown: 600 equal records left again for a list of one. A limit on equal hints mends it, but its related tests had not finished |
-| An audit's rounds ignore `per-bank` | Open, and shown: 300 rounds for 300 places. Rounds that grow by an eighth mend it, and wait with that fix |
+| Hints are kept by k, not by question | [Fixed](bugs/solve-equal-hints-leave-again.md) for equal records |
+| An audit's rounds ignore `per-bank` | [Fixed](bugs/solve-audit-takes-a-round-a-record.md) |
 | An idle run is dropped without its end | [Fixed](bugs/solve-idle-run-computes-on.md) |
 | An anchor keeps an erased record | [Fixed earlier](bugs/anchor-keeps-erased-values.md) |
 | No forecast for a small top | [No safe fix](bugs/solve-small-top-has-no-forecast.md): a bolder one gives up runs that fit |
@@ -47,7 +47,7 @@ Models had read these in the code or seen them once, or had called these tests w
 | Kernels and index at each width, with and without FMA, with dead rows | They existed: `EveryProcessorTest`, `KernelArithmeticTest` and `DeadRowsTest` |
 | Any machine lost at any step of a handover | Added: `HandoverStepsTest` has 60 cases in groups of three and five, beside `SeatTransferTest`. All passed at once |
 | Seed 7200074 | [It had its test](bugs/deposed-gateway-hides-its-bank-from-a-rebuild.md) |
-| A dropped pin is guarded by one seed | Open. `UncutSnapshotTest` passes without the fix too. It fails only if the emptied machines have their loss accepted first |
+| A dropped pin is guarded by one seed | Added: `UncutSnapshotTest`. It fails without the fix. Two earlier forms did not: the pin must be made by emptied machines whose loss was accepted |
 | A dead leader's batch may grow by its open credit | Stricter: `ScenarioTest` also requires that no successor asks for further records |
 | A failover may lose any number of bytes | Added: `CoordinatorTest.aFailureOfBothEndsLosesNoBytesFromBeforeItsLastSecond` |
 | A run that is out of time may disclose most of its records | Stricter: `ForecastTest` allows a quarter of the cap, and about a tenth leaves. Its data stays at 72,000, since a small run ends before its pace is known |

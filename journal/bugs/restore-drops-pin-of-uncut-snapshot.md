@@ -5,4 +5,4 @@ The bank never pins a snapshot twice, and refused the whole request. So it pinne
 
 The bank now names a position all the same. The snapshot becomes ready, as it would have under the first leader, and a run on it finds that the bank lacks it.
 
-Seed 47 of `thePromisesHoldWhenCandidatesAreDropped` failed first, and passes. There is no test but that seed, which the next change of the protocol will deal anew. [A later fix](chase-ready-snapshot-that-a-bank-lacks.md) shows such a snapshot as unavailable.
+Seed 47 of `thePromisesHoldWhenCandidatesAreDropped` failed first, and passes. `UncutSnapshotTest` now arranges the scene on purpose. [A later fix](chase-ready-snapshot-that-a-bank-lacks.md) shows such a snapshot as unavailable.

@@ -8,4 +8,4 @@
 
 **Why it stays.** A bound on the future cut-off would need a guess at the tail of the scores. A bolder forecast has [given up on runs that fit](solver-forecast-gives-up-on-easy-run.md), which is worse.
 
-**Test.** None in the suite yet.
+**Test.** `SmallTopTest.aRunThatNeedsFourCapsGivesUpBeforeItHasSpentOne`, a known bug.

@@ -14,8 +14,10 @@ class UncutSnapshotTest {
     Line line = new Line(1, Question.Method.LADDER);
     Disasters disasters = new Disasters(line.trial, line.bank());
     SiteImage image = disasters.takeImage();
-    // The emptied machines link, and pin the snapshot.
+    // The emptied machines link, and pin the snapshot once their loss is accepted.
     disasters.putBack(SiteImage.EMPTY, false);
+    line.sim.runFor(Duration.ofMinutes(1));
+    line.perform(line.trial.analyst.membership::acceptLosses);
     line.sim.runFor(Duration.ofMinutes(1));
     Runnable mend = disasters.cutOff(line.world.sites.getLast());
     var operator = line.trial.analyst.client();

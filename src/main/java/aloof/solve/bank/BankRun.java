@@ -269,7 +269,12 @@ final class BankRun {
     if (guidance.getOpening() && recalled == null) {
       // Read while the nodes open their indexes, so that they are at hand when they are asked for.
       recalled =
-          view.scheduler().fork("recall hints", () -> discloser.recall(room().most(), guidance));
+          view.scheduler()
+              .fork(
+                  "recall hints",
+                  () ->
+                      discloser.recall(
+                          room().most(), question.getTop() + question.getPerBank(), guidance));
     }
   }
 

@@ -14,9 +14,11 @@ import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Discloser {
   private static final int SHARES = 3;
+
+  /** For each place on the lists. A run's batches let out a few more than it lists. */
+  private static final int EQUAL_HINTS = 8;
 
   private final BankView view;
   private final long run;
@@ -76,8 +81,11 @@ final class Discloser {
    */
   record Recalled(List<Offer> offers, Map<RecordId, Hint> hints, int orphanedGroups) {}
 
-  /** They may take half of the room, since a few will turn out needless. */
-  Recalled recall(long room, Guidance guidance) {
+  /**
+   * They may take half of the room, since a few will turn out needless. A longer list may have left
+   * any number of equal ones, of which this bank's {@code places} on the lists need only so many.
+   */
+  Recalled recall(long room, int places, Guidance guidance) {
     List<ShardReply> replies =
         view.shards().askAll(ShardRequest.newBuilder().setRecall(guidance.getLastCutoff()));
     Map<RecordId, Hint> byId = new HashMap<>();
@@ -87,9 +95,13 @@ final class Discloser {
       Bounded.from(reply.getItems())
           .forEach(record -> found.put(record.id(), Offer.of(record, Squares.NONE, view.k())));
     }
+    Multiset<Long> equal = HashMultiset.create();
     return new Recalled(
         found.values().stream()
             .filter(offer -> !isOutside(offer.id(), guidance) && !isNew(offer))
+            .filter(
+                offer ->
+                    equal.add(CandidateLog.print(offer.record().point()), 1) < EQUAL_HINTS * places)
             .sorted(
                 Comparator.comparingDouble(
                     offer -> -Objects.requireNonNull(byId.get(offer.id())).getWorth()))

@@ -278,11 +278,11 @@ final class Dealer {
     return credit.limit(needed ? kind.judged : kind.judged / 2);
   }
 
-  /** The other methods go in rounds. */
+  /** The other methods go in rounds. An audit's grow by an eighth, as far as an own list needs. */
   private int roundSize() {
     return question.getMethod() == Question.Method.CLASSIC
         ? Credit.classicBatch(question)
-        : question.getTop();
+        : Math.clamp(lone.judged / 8, question.getTop(), question.getTop() + question.getPerBank());
   }
 
   /** A batch's worth if more candidates may come without any further verdict, and otherwise 0. */
