@@ -20,10 +20,10 @@ import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.StandingQuestion;
 import aloof.sim.World.Site;
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,18 +58,17 @@ final class Analyst {
   /** By run, the banks that had agreed to fine windows before it. */
   private final Map<Long, Set<String>> agreedBefore = new HashMap<>();
 
-  /** Each bank, once for every entry that its log has ever had. */
-  private final Multiset<String> everLogged = HashMultiset.create();
+  /** By bank, every batch that its log has ever had. */
+  private final ListMultimap<String, DisclosureBatch> everLogged = ArrayListMultimap.create();
 
   private final Set<Long> cancelled = new HashSet<>();
-  private final Set<Long> retired = new HashSet<>();
+  private final Retirements retirements;
 
   /**
    * Chance for windows, groups, further lists and scores, which only every third trial asks for.
    */
   private final SplittableRandom extras;
 
-  private boolean brief;
   private Question last;
 
   Analyst(World world, Referee referee) {
@@ -80,6 +79,7 @@ final class Analyst {
     this.process = sim.process("operator");
     this.client = world.operator(process);
     this.membership = new Membership(world, referee, this);
+    this.retirements = new Retirements(sim, referee);
     this.auditors = new Auditors(world, referee, this);
     world.sites.forEach(this::followRecoveries);
   }
@@ -93,7 +93,7 @@ final class Analyst {
           } else if (machine.equals("disclosures")) {
             DisclosureCommand parsed = DisclosureCommand.parseFrom(command);
             if (!reply.isEmpty()) {
-              everLogged.add(site.name, parsed.getBatch().getIdsCount());
+              everLogged.put(site.name, parsed.getBatch());
             }
             PolicyEdit edit = parsed.getEdit();
             site.recoveries += edit.getRecovery() ? 1 : 0;
@@ -119,6 +119,7 @@ final class Analyst {
     List<Long> snapshots = referee.snapshots();
     long old = snapshots.isEmpty() ? 0 : sim.pick(snapshots);
     Duration deadline = sim.chance(0.3) ? sim.millis(1, 30_000) : LONG_DEADLINE;
+    long asked = sim.nanos();
     try {
       if (extra(0.4)) {
         score(sim.chance(0.5) ? old : 0);
@@ -137,21 +138,23 @@ final class Analyst {
         default -> retire(old);
       }
     } catch (Refusal e) {
-      checkRefusal(e, old);
+      checkRefusal(e, asked, old);
     }
   }
 
   void ask(Question question) {
+    long asked = sim.nanos();
     try {
       await(start(question, LONG_DEADLINE));
     } catch (Refusal e) {
-      checkRefusal(e, question.getSnapshot());
+      checkRefusal(e, asked, question.getSnapshot());
     }
   }
 
-  private void checkRefusal(Refusal e, long snapshot) {
+  private void checkRefusal(Refusal e, long asked, long snapshot) {
     sim.check(
-        brief || retired.contains(snapshot) || membership.explains(e.getMessage()),
+        retirements.explain(e.getMessage(), asked, snapshot)
+            || membership.explains(e.getMessage(), asked, snapshot),
         "A good request was refused: %s",
         e.getMessage());
   }
@@ -209,8 +212,12 @@ final class Analyst {
     }
   }
 
+  boolean asksForExtras() {
+    return sim.seed % 3 == 1;
+  }
+
   private boolean extra(double chance) {
-    return sim.seed % 3 == 1 && extras.nextDouble() < chance;
+    return asksForExtras() && extras.nextDouble() < chance;
   }
 
   private Question newQuestion() {
@@ -322,33 +329,75 @@ final class Analyst {
     return run.getRequestedBy().startsWith("bank-") && run.getReason().contains(" declined ");
   }
 
-  /** An explanation's score is the one that the bank's records alone would give. */
-  private void explain(long snapshot) {
-    if (snapshot == 0) {
+  /** In a calm, a bank's staff get a score and an explanation, however often they must ask. */
+  void insistOnAScoreAndAnExplanation() {
+    persist(
+        () ->
+            client.change(
+                ChangeSettings.newBuilder().setRetentionMillis(LONG_DEADLINE.toMillis()).build()));
+    long asked = sim.nanos();
+    long snapshot = cut(LONG_DEADLINE).getVersion();
+    Site site = sim.pick(world.sites.stream().filter(membership::isMember).toList());
+    Books books = referee.books(site);
+    List<RecordId> stored = List.copyOf(books.pinnedRows(snapshot).keySet());
+    if (stored.isEmpty()) {
       return;
     }
-    Site site = sim.pick(world.sites);
+    for (Site member : Iterables.filter(world.sites, membership::isMember)) {
+      while (!member.joinsAny) {
+        joinAnyRun(member);
+      }
+    }
+    RecordId id = sim.pick(stored);
+    List<String> one = List.of(world.plan.schema().format(id));
+    try {
+      RunRecord run = persist(() -> site.scores(process).scores(one, snapshot, 1, LONG_DEADLINE));
+      await(run);
+      sim.check(!declined(run), "A score was declined against the policy: %s", run);
+      checkScore(site, books, id, run);
+      while (!explain(site, snapshot)) {
+        process.sleep(Duration.ofSeconds(1));
+      }
+      sim.mark("score and explanation in the calm");
+    } catch (Refusal e) {
+      checkRefusal(e, asked, snapshot);
+    }
+  }
+
+  private void explain(long snapshot) {
+    if (snapshot != 0) {
+      var _ = explain(sim.pick(world.sites), snapshot);
+    }
+  }
+
+  /**
+   * An explanation's score is the one that the bank's records alone would give. False if one was
+   * asked for and none came.
+   */
+  private boolean explain(Site site, long snapshot) {
     int k = sim.pick(List.of(1, 5, 20));
     Pool own = referee.pool(snapshot, List.of(site));
     if (own.size() <= k || own.size() > 500) {
-      return;
+      return true;
     }
     Entry record = sim.pick(own.list(own.size(), k));
-    atAGateway(
+    var explained =
+        atAGateway(
             site,
             gateway ->
                 gateway.explain(
                     Question.newBuilder().setSnapshot(snapshot).setNeighbors(k).build(),
-                    List.of(record.id())))
-        .ifPresent(
-            answers -> {
-              sim.mark("explanation checked");
-              sim.check(
-                  answers.size() == 1 && answers.getFirst().getOwnBankScore() == record.score(),
-                  "%s was explained as %s",
-                  record,
-                  answers);
-            });
+                    List.of(record.id())));
+    explained.ifPresent(
+        answers -> {
+          sim.mark("explanation checked");
+          sim.check(
+              answers.size() == 1 && answers.getFirst().getOwnBankScore() == record.score(),
+              "%s was explained as %s",
+              record,
+              answers);
+        });
+    return explained.isPresent();
   }
 
   /** A bank's staff ask for one record's score, which is the one that a full list would give it. */
@@ -446,9 +495,9 @@ final class Analyst {
   }
 
   private void keepSnapshotsBriefly() {
-    brief = true;
-    var change =
-        ChangeSettings.newBuilder().setRetentionMillis(sim.random().nextLong(1000, 60_000));
+    long millis = sim.random().nextLong(1000, 60_000);
+    retirements.keepFor(Duration.ofMillis(millis));
+    var change = ChangeSettings.newBuilder().setRetentionMillis(millis);
     persist(() -> client.change(change.build()));
   }
 
@@ -466,7 +515,7 @@ final class Analyst {
               declined(run)
                   || auditors.explain(run, agreedBefore.getOrDefault(question.getRun(), Set.of()))
                   || lacksItsRecord(run)
-                  || membership.explains(run.getReason())
+                  || membership.explainsReason(run)
                   || tooFew(question);
           case INCOMPLETE ->
               late(run)
@@ -482,7 +531,11 @@ final class Analyst {
 
   /** A gateway hides this end if its own successor caused it, but it can't see another copy. */
   private boolean wentToACopy(RunRecord run) {
-    return run.getReason().contains("no longer waits for these scores") && world.copies > 0;
+    return world.sites.stream()
+        .filter(site -> run.getReason().startsWith(site.name + " no longer waits for these scores"))
+        .flatMap(site -> site.otherCopies.stream())
+        .flatMap(copy -> copy.hosts.stream())
+        .anyMatch(host -> host.process() != null && host.process().running());
   }
 
   private boolean tooFew(Question question) {
@@ -511,7 +564,7 @@ final class Analyst {
     return world.sites.stream()
         .anyMatch(
             site ->
-                referee.books(site).losses > 0
+                referee.books(site).lostSince(referee.beginnings.of(run))
                     && run.getReason().startsWith(site.name + " has lost its log"));
   }
 
@@ -524,12 +577,19 @@ final class Analyst {
         && world.sites.stream().anyMatch(site -> lacksCap(site, run));
   }
 
-  /** What a log has lost comes back as counts, in which a record may be more than once. */
   private boolean lacksCap(Site site, RunRecord run) {
-    long used =
-        referee.books(site).losses > 0 ? everLogged.count(site.name) : logged(site, _ -> true);
     return run.getReason().contains(site.name)
-        && used + needed(run) > world.plan.cap().orElse(5000);
+        && used(site, _ -> true) + needed(run) > world.plan.cap().orElse(5000);
+  }
+
+  /** What a log has lost comes back as counts, in which a record may be more than once. */
+  private long used(Site site, Predicate<DisclosureBatch> counts) {
+    return referee.books(site).losses > 0
+        ? everLogged.get(site.name).stream()
+            .filter(counts)
+            .mapToLong(DisclosureBatch::getIdsCount)
+            .sum()
+        : logged(site, counts);
   }
 
   private static int longest(RunRecord run) {
@@ -545,9 +605,8 @@ final class Analyst {
   }
 
   private boolean lacksAllowance(Site site, RunRecord run) {
-    long used = logged(site, batch -> batch.getSource() == DisclosureBatch.Source.ALLOWANCE);
-    return run.getReason().contains(site.name)
-        && (referee.books(site).rolledBack || used + needed(run) > LimitWatch.ALLOWANCE);
+    long used = used(site, batch -> batch.getSource() == DisclosureBatch.Source.ALLOWANCE);
+    return run.getReason().contains(site.name) && used + needed(run) > LimitWatch.ALLOWANCE;
   }
 
   private long logged(Site site, Predicate<DisclosureBatch> counts) {
@@ -571,13 +630,14 @@ final class Analyst {
   SnapshotRecord cut(Duration deadline) {
     String key = client.newKey();
     Map<String, Long> acknowledged = referee.acknowledged();
+    long asked = sim.nanos();
     SnapshotRecord snapshot = persist(() -> client.snapshot(key, deadline));
     referee.owes(snapshot.getVersion(), acknowledged);
     if (snapshot.getPositionsCount() == 0) {
       sim.mark("snapshot abandoned");
       sim.check(
           process.now().toEpochMilli() + Nemesis.MAX_SKEW_MILLIS >= snapshot.getDeadline()
-              || membership.explains(snapshot.getReason()),
+              || membership.explains(snapshot.getReason(), asked, snapshot.getVersion()),
           "Gave up on %s",
           snapshot);
     }
@@ -587,7 +647,7 @@ final class Analyst {
   /** Frees old rows for compaction. It is refused while a run uses the snapshot. */
   private void retire(long snapshot) {
     if (snapshot != 0) {
-      retired.add(snapshot);
+      retirements.ask(snapshot);
       persist(
           () -> {
             client.retire(snapshot);

@@ -136,7 +136,12 @@ final class Books {
   /** The listed bundles, and the partitions that have yet to take over their slices. */
   private final Map<PieceRef, BitSet> unspread = new LinkedHashMap<>();
 
+  // In the simulation's nanoseconds.
+  private long lostAt = -1;
+  private long behindAt = -1;
+
   private long undoableFrom;
+  private long expiryRepeatedAt = -1;
   private long keepMillis;
   private long acknowledged;
   private long confirmed;
@@ -154,6 +159,7 @@ final class Books {
         (machine, command, _) -> {
           if (machine.equals(Ledger.NAME)
               && LedgerCommand.parseFrom(command).getSettings().getAcceptLoss().equals(site.name)) {
+            noteIfBehind();
             reported.clear();
           }
         });
@@ -179,8 +185,10 @@ final class Books {
 
   /** Follows a bank that is put back. */
   void restore(Image image) {
+    noteIfBehind();
     rolledBack = true;
     losses++;
+    lostAt = sim.nanos();
     loaders.forget();
     keepers.forget();
     positionAtIntent.replaceAll((_, _) -> -1L);
@@ -218,8 +226,28 @@ final class Books {
     return isBehind() || !steps.containsAll(stored);
   }
 
+  boolean lostSince(long nanos) {
+    return lostAt >= nanos;
+  }
+
+  boolean mayHaveBeenBehindSince(long nanos) {
+    return mayBeBehind() || behindAt >= nanos;
+  }
+
+  private void noteIfBehind() {
+    if (mayBeBehind()) {
+      behindAt = sim.nanos();
+    }
+  }
+
+  /** The ledger learns only from a restored bank's first report that it is whole again. */
+  void reopen() {
+    behindAt = sim.nanos();
+  }
+
   /** Call it once the loss is accepted and no other copy runs. */
   void forgetUnconfirmed() {
+    noteIfBehind();
     stored.clear();
   }
 
@@ -242,6 +270,19 @@ final class Books {
         ids ->
             Collections.disjoint(rowsAt(position()).keySet(), ids)
                 && untouchedAfter(undoableFrom - 1, ids));
+  }
+
+  /** Whether its records may have changed after a position, or the traces since then are gone. */
+  boolean mayHaveRival(Change change, long seen) {
+    Set<RecordId> ids = change.rows().stream().map(Row::id).collect(Collectors.toSet());
+    // The bank keeps no trace of the ids that a feed has passed over, which may be any that it
+    // knew.
+    boolean fed =
+        receipts.values().stream().anyMatch(load -> load.hasGrounds() && load.getPosition() > seen);
+    return !untouchedAfter(fed ? 0 : seen, ids)
+        || expiries.higherKey(seen) != null
+        || expiryRepeatedAt >= seen
+        || undoableFrom > seen;
   }
 
   private boolean untouchedAfter(long position, Set<RecordId> ids) {
@@ -382,6 +423,8 @@ final class Books {
       sim.check(result.getReceipt().getRows() == met, "An expiry of %d rows gave %s", met, result);
       expire(
           result.getPosition(), before, rows -> rows.values().removeIf(row -> row.time() < before));
+    } else if (command.hasExpire()) {
+      expiryRepeatedAt = position();
     } else if (command.hasKeepMillis()) {
       long millis = command.getKeepMillis();
       keepers.applied(keepRule(millis));

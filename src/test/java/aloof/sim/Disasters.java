@@ -179,6 +179,7 @@ final class Disasters {
     trial.expect("the restored bank to answer", () -> closed(site) == 0);
     sim.runFor(Duration.ofSeconds(5));
     site.closed = false;
+    books.reopen();
   }
 
   void restoreOn(Site emptied, SiteImage image) {

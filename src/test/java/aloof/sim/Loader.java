@@ -86,7 +86,9 @@ final class Loader {
       case 8 -> loadAnIdTwice(load(size + 1));
       case 9 -> expire(anyTime() - SPAN_MILLIS / 2);
       case 11 ->
-          keepFor(sim.chance(0.5) ? Duration.ZERO : sim.millis(SPAN_MILLIS / 2.0, SPAN_MILLIS));
+          keepFor(
+              sim.chance(0.5) ? Duration.ZERO : sim.millis(SPAN_MILLIS / 2.0, SPAN_MILLIS),
+              PATIENCE);
       case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
       case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
       case 14, 15 -> undo();
@@ -179,14 +181,19 @@ final class Loader {
       store(change);
       return;
     }
-    books.intend(change);
-    if (!tryToStore(change, sim.millis(0, 100))) {
+    if (!storeOnce(change, sim.millis(0, 100))) {
       sim.mark("loader died");
       driver.sleep(sim.millis(0, 5000));
       if (sim.chance(0.7)) {
         resume(change);
       }
     }
+  }
+
+  /** Sends a change from one program, and says whether it was acknowledged in that one's life. */
+  boolean storeOnce(Change change, Duration life) {
+    books.intend(change);
+    return tryToStore(change, life);
   }
 
   private void resume(Change change) {
@@ -235,7 +242,8 @@ final class Loader {
           client -> send(etag.map(client::ifMatch).orElseGet(client::onlyNew), change));
     } catch (Conflict e) {
       sim.check(
-          etag.isEmpty() || books.losses > losses || books.position() > seen,
+          books.losses > losses
+              || ((etag.isEmpty() || books.position() > seen) && books.mayHaveRival(change, seen)),
           "%s was refused though nothing had changed: %s",
           change.key(),
           e.getMessage());
@@ -437,10 +445,10 @@ final class Loader {
         receipt -> books.acknowledge(receipt.getPosition()));
   }
 
-  private void keepFor(Duration age) {
+  void keepFor(Duration age, Duration life) {
     Runnable ended = books.keepers.begin(Books.keepRule(age.toMillis()));
     attempt(
-        PATIENCE,
+        life,
         client -> {
           client.keepFor(age);
           return age;

@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.ledger.Coverage;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.proto.AdmitBank;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
@@ -9,10 +10,16 @@ import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.TakeOver;
 import aloof.sim.World.Site;
+import aloof.solve.shard.Holdings;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -29,6 +36,10 @@ final class Membership {
   private final Set<String> members = new TreeSet<>();
 
   private final Set<String> everRemoved = new TreeSet<>();
+
+  /** By bank: when it may have been no member, in the simulation's nanoseconds. */
+  private final Map<String, RangeSet<Long>> out = new HashMap<>();
+
   private final Set<String> everLeftOut = new TreeSet<>();
   private final SplittableRandom absences;
 
@@ -44,6 +55,10 @@ final class Membership {
     this.analyst = analyst;
     this.absences = new SplittableRandom(sim.seed).split();
     world.sites.subList(0, world.founders).forEach(site -> members.add(site.name));
+    for (Site site : world.sites) {
+      out.put(
+          site.name, TreeRangeSet.create(isMember(site) ? List.of() : List.of(Range.<Long>all())));
+    }
   }
 
   boolean isMember(Site site) {
@@ -74,12 +89,18 @@ final class Membership {
     ChangeSettings.Builder change = ChangeSettings.newBuilder();
     if (leaves) {
       everRemoved.add(bank);
+      out.get(bank).add(Range.atLeast(sim.nanos()));
       change.setRemove(bank);
     } else {
       change.getAdmitBuilder().setName(bank);
     }
     commit(change);
-    var _ = leaves ? members.remove(bank) : members.add(bank);
+    if (leaves) {
+      members.remove(bank);
+    } else {
+      members.add(bank);
+      out.get(bank).remove(Range.greaterThan(sim.nanos()));
+    }
     sim.note("the members are " + members);
     sim.mark(leaves ? "bank removed" : "bank admitted");
     steps++;
@@ -87,6 +108,7 @@ final class Membership {
 
   /** Accepts the losses that the coordinators know of. */
   void acceptLosses() {
+    long asked = sim.nanos();
     for (String bank :
         new TreeSet<>(
             analyst.persist(analyst.client()::overview).getStatus().getBehindMap().keySet())) {
@@ -96,7 +118,8 @@ final class Membership {
         commit(ChangeSettings.newBuilder().setAcceptLoss(bank));
         sim.mark("loss accepted");
       } catch (Refusal e) {
-        sim.check(explains(e.getMessage()), "A loss was not accepted: %s", e.getMessage());
+        sim.check(
+            explains(e.getMessage(), asked, 0), "A loss was not accepted: %s", e.getMessage());
       }
     }
   }
@@ -152,41 +175,23 @@ final class Membership {
   boolean explains(RunRecord run) {
     return run.getWaitingForCount() > 0
         && run.getWaitingForList().stream().allMatch(run.getReason()::contains)
-        && explains(run.getReason());
+        && explainsReason(run);
   }
 
-  /** Whether a reason names a bank that has really left or been put back. */
-  boolean explains(String reason) {
+  boolean explainsReason(RunRecord run) {
+    return explains(run.getReason(), referee.beginnings.of(run), run.getQuestion().getSnapshot());
+  }
+
+  /**
+   * Whether a reason names a bank that has really left or been put back.
+   *
+   * @param asked when the request began. What was over by then excuses nothing
+   * @param snapshot the one that it is about, or 0
+   */
+  boolean explains(String reason, long asked, long snapshot) {
+    long cut = snapshot == 0 ? asked : referee.beginnings.ofSnapshot(snapshot);
     for (Site site : world.sites) {
-      List<String> causes = new ArrayList<>();
-      if (everRemoved.contains(site.name)) {
-        causes.addAll(List.of(" has left", "' is not a member", " no longer has snapshot"));
-      }
-      if (referee.books(site).rolledBack) {
-        causes.addAll(List.of(" has lost acknowledged data", " no longer has snapshot"));
-      }
-      if (site.missedRebuild) {
-        causes.add(" may have lost acknowledged data");
-      }
-      if (site.closed) {
-        causes.addAll(List.of(" is the live one", " was restored"));
-      }
-      // Such a bank may have missed a change of schema.
-      if (!causes.isEmpty() || site.number >= world.founders) {
-        causes.add(" has records that don't fit");
-      }
-      if (everRemoved.contains(site.name) || site.number >= world.founders) {
-        causes.add(" has not agreed to the snapshot's schema");
-      }
-      // A snapshot from before its time.
-      if (everRemoved.contains(site.name) || site.number >= world.founders) {
-        causes.add("' can't be left out");
-      }
-      // A member's request on a snapshot that was cut for a provisional list.
-      if (everLeftOut.contains(site.name)) {
-        causes.add(", which only the operator may do");
-      }
-      for (String cause : causes) {
+      for (String cause : causes(site, asked, snapshot, cut)) {
         if (reason.contains(site.name + cause)) {
           sim.mark("told that a bank" + cause.replace("'", ""));
           return true;
@@ -197,9 +202,73 @@ final class Membership {
     if (reason.endsWith("can't leave out every bank.")) {
       return !everLeftOut.isEmpty();
     }
+    if (reason.equals(Holdings.MISFITS)) {
+      return world.sites.stream().anyMatch(this::mayHaveMisfits);
+    }
     // What a bank's own analyst is told of a snapshot that the bank no longer holds.
     return reason.endsWith("is unknown or retired.")
-        && (!everRemoved.isEmpty()
-            || world.sites.stream().anyMatch(site -> referee.books(site).rolledBack));
+        && world.sites.stream().anyMatch(site -> mayLackPins(site, cut));
+  }
+
+  private List<String> causes(Site site, long asked, long snapshot, long cut) {
+    Books books = referee.books(site);
+    List<String> causes = new ArrayList<>();
+    if (everRemoved.contains(site.name) && wasOutSince(site, asked)) {
+      causes.addAll(List.of(" has left", "' is not a member"));
+    }
+    if (books.rolledBack && (site.closed || books.mayHaveBeenBehindSince(asked))) {
+      causes.add(" has lost acknowledged data");
+    }
+    if (mayLackPins(site, cut)) {
+      causes.add(" no longer has snapshot");
+    }
+    if (site.missedRebuild) {
+      causes.add(" may have lost acknowledged data");
+    }
+    if (site.closed) {
+      causes.addAll(List.of(" is the live one", " was restored"));
+    }
+    if (mayHaveMisfits(site)) {
+      causes.add(" has records that don't fit");
+    }
+    if (missedItsSchema(site, snapshot)
+        && (site.takesAnySchemaSince >= asked || books.lostSince(site.takesAnySchemaSince))) {
+      causes.add(" has not agreed to the snapshot's schema");
+    }
+    // A snapshot from before its time.
+    if (wasOutSince(site, Math.min(asked, cut))) {
+      causes.add("' can't be left out");
+    }
+    // A member's request on a snapshot that was cut for a provisional list.
+    if (everLeftOut.contains(site.name)) {
+      causes.add(", which only the operator may do");
+    }
+    return causes;
+  }
+
+  /** Such a bank may have missed a change of schema. */
+  private boolean mayHaveMisfits(Site site) {
+    return referee.beginnings.schemaHasChanged()
+        && (referee.books(site).rolledBack || wasOutSince(site, 0));
+  }
+
+  private boolean mayLackPins(Site site, long cut) {
+    return referee.books(site).lostSince(cut)
+        || (everRemoved.contains(site.name) && wasOutSince(site, cut));
+  }
+
+  /** A bank that has lost its catalog since it returned no longer knows that it had the schema. */
+  private boolean missedItsSchema(Site site, long snapshot) {
+    Schema schema = referee.schemaOf(snapshot);
+    return schema != null
+        && referee.beginnings.of(schema).stream()
+            .anyMatch(
+                inForce ->
+                    out.get(site.name).contains(inForce)
+                        || (referee.books(site).rolledBack && wasOutSince(site, inForce)));
+  }
+
+  private boolean wasOutSince(Site site, long nanos) {
+    return out.get(site.name).intersects(Range.atLeast(nanos));
   }
 }

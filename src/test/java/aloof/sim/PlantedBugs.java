@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import aloof.sim.Variant.Edit;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,63 +23,138 @@ public final class PlantedBugs {
           "subList(pull.getFrom(),",
           "subList(pull.getFrom() == 0 && pull.getRegion() != section ? Math.min(1, pull.getTo()) : pull.getFrom(),");
 
-  static final List<Variant> MISSING_FENCES =
+  /** A bug, the scene that is bound to show it, and a part of the failure that it must cause. */
+  record Staged(Variant bug, Scene scene, String failure) {}
+
+  static final List<Staged> STAGED =
       List.of(
-          new Variant(
-              "a missing fence: the ledger forgets the incarnations that it has shut out",
-              new Edit("ledger/Members.java", "known.addFormer(known.getLive());", "")),
-          new Variant(
-              "a missing fence: a copy of the live folders gets the link by its term",
-              new Edit("coordinator/Fence.java", "givesWay(holder, next)", "true")),
-          new Variant(
-              "a missing fence: a drill that was turned away waits for no word",
-              // Only a copy that has met the live one, so that a restore's takeover still works.
-              new Edit(
-                  "coordinator/Fence.java",
-                  "private long liveSeenAt;",
-                  "private long liveSeenAt; static final java.util.Set<Long> DRILLS = java.util.concurrent.ConcurrentHashMap.newKeySet();"),
-              new Edit(
-                  "coordinator/Fence.java",
-                  "waiting.note(hello, held(next));",
-                  """
+          new Staged(
+              new Variant(
+                  "a missing fence: the ledger forgets the incarnations that it has shut out",
+                  new Edit("ledger/Members.java", "known.addFormer(known.getLive());", "")),
+              Scene.OLD_MACHINES_RETURN,
+              "second copy"),
+          new Staged(
+              new Variant(
+                  "a missing fence: a copy of the live folders gets the link by its term",
+                  new Edit("coordinator/Fence.java", "givesWay(holder, next)", "true")),
+              Scene.CLONE,
+              "second copy"),
+          new Staged(
+              new Variant(
+                  "a missing fence: a drill that was turned away waits for no word",
+                  // Only a copy that has met the live one, so that a restore's takeover still
+                  // works.
+                  new Edit(
+                      "coordinator/Fence.java",
+                      "private long liveSeenAt;",
+                      "private long liveSeenAt; static final java.util.Set<Long> DRILLS = java.util.concurrent.ConcurrentHashMap.newKeySet();"),
+                  new Edit(
+                      "coordinator/Fence.java",
+                      "waiting.note(hello, held(next));",
+                      """
                   if (holder != null && holder.hello.getIncarnation() == known.getLive()) {
                     DRILLS.add(id);
                   } else if (DRILLS.contains(id) && isLiveGone()) {
                     return Decision.ADMIT;
                   }
                   waiting.note(hello, held(next));
-                  """)));
-
-  /** Each with a part of the failure that it must cause. */
-  static final Map<Variant, String> MISSING_GUARDS =
-      ImmutableMap.of(
-          new Variant(
-              "a missing guard: a load is acknowledged before the ledger has its mark",
-              new Edit("gateway/Uplink.java", "(load.getBeforeJoining() && outside)", "true")),
-          "while it was behind",
-          new Variant(
-              "a missing guard: a load that was given up commits over a later one",
-              new Edit("storage/catalog/Catalog.java", "commit.hasSeenRevision() &&", "false &&")),
-          "was given up, and overruled",
-          new Variant(
-              "a missing guard: a keep rule that was given up replaces a later one",
-              new Edit(
-                  "storage/catalog/BankSettings.java",
-                  "command.getIfSettings() != head.getSettingsVersion()",
-                  "false")),
-          "was given up, and overruled",
-          new Variant(
-              "a missing guard: the keep rule goes by a gateway's clock",
-              new Edit(
-                  "storage/catalog/Bank.java",
-                  "Math.min(requestedAt, scheduler.now().toEpochMilli())",
-                  "scheduler.now().toEpochMilli()")),
-          "ms early",
-          new Variant(
-              "a missing guard: a coordinator goes by its own clock",
-              new Edit(
-                  "raft/GroupClock.java", "Math.abs(own - median) < CLOSE.toMillis()", "true")),
-          "ended without cause");
+                  """)),
+              Scene.DRILL_OUTLASTS_THE_BANK,
+              "second copy"),
+          new Staged(
+              new Variant(
+                  "a missing guard: a load is acknowledged before the ledger has its mark",
+                  new Edit("gateway/Uplink.java", "(load.getBeforeJoining() && outside)", "true")),
+              Scene.LOSS_OF_A_LOAD_OUT_OF_SIGHT,
+              "while it was behind"),
+          new Staged(
+              new Variant(
+                  "a missing guard: a load that was given up commits over a later one",
+                  new Edit(
+                      "storage/catalog/Catalog.java", "commit.hasSeenRevision() &&", "false &&")),
+              Scene.LATE_LOAD,
+              "was given up, and overruled"),
+          new Staged(
+              new Variant(
+                  "a missing guard: a keep rule that was given up replaces a later one",
+                  new Edit(
+                      "storage/catalog/BankSettings.java",
+                      "command.getIfSettings() != head.getSettingsVersion()",
+                      "false")),
+              Scene.LATE_KEEP_RULE,
+              "was given up, and overruled"),
+          new Staged(
+              new Variant(
+                  "a missing guard: the keep rule goes by a gateway's clock",
+                  new Edit(
+                      "storage/catalog/Bank.java",
+                      "Math.min(requestedAt, scheduler.now().toEpochMilli())",
+                      "scheduler.now().toEpochMilli()")),
+              Scene.FAST_GATEWAY_CLOCK,
+              "ms early"),
+          new Staged(
+              new Variant(
+                  "a missing guard: a coordinator goes by its own clock",
+                  new Edit(
+                      "raft/GroupClock.java", "Math.abs(own - median) < CLOSE.toMillis()", "true")),
+              Scene.FAST_COORDINATOR_CLOCK,
+              "ended without cause"),
+          new Staged(
+              new Variant(
+                  "a commit without one bank",
+                  new Edit(
+                      "coordinator/RunBanks.java",
+                      "return List.copyOf(lines.keySet());",
+                      """
+                  var linked = lines.keySet().stream().filter(b -> line(b).isLinked()).toList();
+                  return linked.size() == lines.size() - 1 && lines.size() > 1
+                      ? linked : List.copyOf(lines.keySet());
+                  """),
+                  new Edit(
+                      "ledger/CommitRules.java",
+                      "require(own.size() == 1,",
+                      "if (own.isEmpty()) { continue; } require(true,"),
+                  new Edit(
+                      "ledger/CommitRules.java", "certificates.size() == banks.size()", "true")),
+              Scene.BANK_AWAY_IN_A_RUN,
+              ""),
+          new Staged(
+              new Variant(
+                  "an acknowledgement before fsync: of the file",
+                  new Edit("storage/piece/PieceStore.java", "disk.sync(draft);", "")),
+              Scene.LATE_LOAD,
+              "durable copies"),
+          new Staged(
+              new Variant(
+                  "an acknowledgement before fsync: of the folder",
+                  new Edit(
+                      "storage/piece/PieceStore.java",
+                      "disk.syncFolder(); } catch (IOException |",
+                      "} catch (IOException |")),
+              Scene.LATE_LOAD,
+              "durable copies"),
+          new Staged(
+              new Variant(
+                  "a record that leaves before the ledger has its count",
+                  new Edit("gateway/privacy/RunLimits.java", "ledger.accept(spent);", "")),
+              Scene.LATE_LOAD,
+              "before the ledger had its count"),
+          new Staged(
+              new Variant(
+                  "a lost bank that passes for whole",
+                  new Edit("gateway/Reporter.java", "mark -> !bank.has(mark)", "_ -> false")),
+              Scene.LOSS_OF_A_CONFIRMED_LOAD,
+              "while it was behind"),
+          new Staged(
+              new Variant(
+                  "a lost bank that uses its positions again",
+                  new Edit(
+                      "gateway/Reporter.java",
+                      "bank.skipTo(known.getHighest() + Bank.SKIPPED_POSITIONS);",
+                      "")),
+              Scene.LOSS_OF_A_CONFIRMED_LOAD,
+              "lacks some of"));
 
   static final Variant DEAD_WITNESS =
       new Variant(
@@ -170,30 +246,6 @@ public final class PlantedBugs {
                   "section.records >= 0 && (section.records != records || section.listable != listable)",
                   "false")),
           new Variant(
-              "a commit without one bank",
-              new Edit(
-                  "coordinator/RunBanks.java",
-                  "return List.copyOf(lines.keySet());",
-                  """
-                  var linked = lines.keySet().stream().filter(b -> line(b).isLinked()).toList();
-                  return linked.size() == lines.size() - 1 && lines.size() > 1
-                      ? linked : List.copyOf(lines.keySet());
-                  """),
-              new Edit(
-                  "ledger/CommitRules.java",
-                  "require(own.size() == 1,",
-                  "if (own.isEmpty()) { continue; } require(true,"),
-              new Edit("ledger/CommitRules.java", "certificates.size() == banks.size()", "true")),
-          new Variant(
-              "an acknowledgement before fsync: of the file",
-              new Edit("storage/piece/PieceStore.java", "disk.sync(draft);", "")),
-          new Variant(
-              "an acknowledgement before fsync: of the folder",
-              new Edit(
-                  "storage/piece/PieceStore.java",
-                  "disk.syncFolder(); } catch (IOException |",
-                  "} catch (IOException |")),
-          new Variant(
               "a cap for each run by itself",
               new Edit(
                   "gateway/privacy/RunLimits.java",
@@ -207,18 +259,6 @@ public final class PlantedBugs {
               new Edit(
                   "gateway/privacy/Disclosures.java",
                   "granted &= newest(next) == newest(accounts);",
-                  "")),
-          new Variant(
-              "a record that leaves before the ledger has its count",
-              new Edit("gateway/privacy/RunLimits.java", "ledger.accept(spent);", "")),
-          new Variant(
-              "a lost bank that passes for whole",
-              new Edit("gateway/Reporter.java", "mark -> !bank.has(mark)", "_ -> false")),
-          new Variant(
-              "a lost bank that uses its positions again",
-              new Edit(
-                  "gateway/Reporter.java",
-                  "bank.skipTo(known.getHighest() + Bank.SKIPPED_POSITIONS);",
                   "")),
           new Variant(
               "a lost bank whose cap starts anew",
@@ -387,7 +427,7 @@ List<Piece> pieces = open(view, refs);
   public static void main(String[] args) throws IOException {
     boolean allCaught = true;
     for (Variant bug :
-        Iterables.concat(BUGS, MISSING_FENCES, MISSING_GUARDS.keySet(), OVERDRAFTS.keySet())) {
+        Iterables.concat(BUGS, Lists.transform(STAGED, Staged::bug), OVERDRAFTS.keySet())) {
       if (args.length < 3 || bug.name().contains(args[2])) {
         allCaught &= firstFailure(bug, args[0], args[1]).isPresent();
       }
@@ -407,8 +447,9 @@ List<Piece> pieces = open(view, refs);
   }
 
   static Optional<String> firstFailure(
-      Variant bug, Trial.Kind kind, String seeds, String threads, String text) throws IOException {
-    Process sweep = bug.sweep("0", seeds, threads, kind.name()).start();
+      Variant bug, Enum<?> kindOrScene, String seeds, String threads, String text)
+      throws IOException {
+    Process sweep = bug.sweep("0", seeds, threads, kindOrScene.name()).start();
     try (var output = sweep.inputReader(UTF_8)) {
       Optional<String> failure =
           output

@@ -45,6 +45,7 @@ final class Referee {
 
   private record Scoring(long snapshot, int neighbors, long before, List<String> without) {}
 
+  final Beginnings beginnings;
   private final Simulation sim;
   private final World world;
   private final List<Books> books;
@@ -54,6 +55,8 @@ final class Referee {
   private final Set<Long> lostSnapshots = new HashSet<>();
   private final Map<Long, Schema> schemas = new HashMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
+  private final Map<Long, Long> endedAt = new HashMap<>();
+  private final Map<Long, Long> snapshotOfRun = new HashMap<>();
   private final Map<String, Long> runOfKey = new HashMap<>();
   private final Map<Scoring, List<Entry>> rankings = new HashMap<>();
 
@@ -66,6 +69,7 @@ final class Referee {
   Referee(World world) {
     this.sim = world.sim;
     this.world = world;
+    this.beginnings = new Beginnings(sim);
     this.books = world.sites.stream().map(site -> new Books(world, site)).toList();
     sim.always(
         () -> {
@@ -150,13 +154,17 @@ final class Referee {
     }
     sim.check(before == null || before < revision, "A history went back to revision %d", revision);
     seenRevisions.put(life, revision);
+    beginnings.note(history);
     checkSchemas(history);
     sim.check(
         history.latest().filter(run -> run.getQuestion().getWithoutCount() > 0).isEmpty(),
         "A provisional list is the latest");
-    history.snapshots(Integer.MAX_VALUE).stream()
-        .filter(snapshot -> snapshot.getPositionsCount() > 0)
-        .forEach(this::checkSnapshot);
+    for (SnapshotRecord snapshot : history.snapshots(Integer.MAX_VALUE)) {
+      beginnings.note(snapshot);
+      if (snapshot.getPositionsCount() > 0) {
+        checkSnapshot(snapshot);
+      }
+    }
     history
         .runs(Integer.MAX_VALUE)
         .forEach(
@@ -178,14 +186,18 @@ final class Referee {
         .forEach(run -> received.put(site.name, run.getQuestion().getRun(), books(site).losses));
   }
 
-  /** A gateway that shows a run has its bank's list too, unless the bank has lost data. */
+  /** A gateway that shows a run has its bank's list too, unless it has lost data since. */
   private void checkOwnLists(World.Site site, Gateway gateway) {
     for (RunRecord run : gateway.history().runs(Integer.MAX_VALUE)) {
       Question question = run.getQuestion();
       if (question.getPerBank() > 0 && RunResult.hasList(run)) {
         List<Entry> expected = Pool.own(ranking(question), site.name, question.getPerBank());
         sim.check(
-            gateway.ownLists().find(run).map(expected::equals).orElse(books(site).losses > 0),
+            gateway
+                .ownLists()
+                .find(run)
+                .map(expected::equals)
+                .orElse(books(site).lostSince(beginnings.of(run))),
             "The own list of %s in run %d is missing or differs from brute force",
             site.name,
             question.getRun());
@@ -256,6 +268,8 @@ final class Referee {
     RunRecord run = shown.run().toBuilder().clearAbsent().build();
     RunResult result = new RunResult(run, shown.list(), shown.textIds());
     long id = run.getQuestion().getRun();
+    beginnings.note(run);
+    snapshotOfRun.put(id, run.getQuestion().getSnapshot());
     sim.check(
         runOfKey.computeIfAbsent(run.getKey(), _ -> id) == id, "%s began two runs", run.getKey());
     sim.check(result.hasList() || result.list().isEmpty(), "Run %d shows a partial list", id);
@@ -267,6 +281,7 @@ final class Referee {
       sim.check(first.equals(result), "Run %d ended twice: %s, then %s", id, first, result);
       return;
     }
+    endedAt.put(id, sim.nanos());
     sim.note("run " + id + " is " + run.getStatus() + " " + run.getReason());
     sim.mark("run " + run.getStatus());
     sim.check(run.getStatus() != RunRecord.Status.FAILED, "Run %d failed: %s", id, run.getReason());
@@ -337,6 +352,15 @@ final class Referee {
     return world.histories.values().stream()
         .flatMap(history -> history.snapshot(snapshot).stream())
         .anyMatch(known -> known.getState() == SnapshotRecord.State.ABANDONED);
+  }
+
+  /** Whether a run on the snapshot was under way at some time since then. */
+  boolean usedSince(long snapshot, long nanos) {
+    return snapshotOfRun.entrySet().stream()
+        .anyMatch(
+            run ->
+                run.getValue() == snapshot
+                    && endedAt.getOrDefault(run.getKey(), Long.MAX_VALUE) >= nanos);
   }
 
   /** Whether the snapshot has been seen ready. */

@@ -1,11 +1,9 @@
 package aloof.sim;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,9 +18,11 @@ class RunbookSimulationTest {
 
   @Test
   void noListIsLostNoLossPassesAndNoTokenComesBack() {
-    Sweep sweep = new Sweep(0, 40, THREADS, seed -> Trial.run(seed, Trial.Kind.RUNBOOKS));
-    assertEquals(Map.of(), sweep.failures);
-    for (String mark :
+    Sweeps.passUntilAllHappened(
+        Trial.Kind.RUNBOOKS,
+        0,
+        40,
+        THREADS,
         List.of(
             "hub rebuilt",
             "hub rebuilt in a storm",
@@ -30,9 +30,7 @@ class RunbookSimulationTest {
             "load given up",
             "revoked token tried",
             "tokens resumed",
-            "tokens resumed with a revocation")) {
-      assertTrue(sweep.marks.containsKey(mark), "Never happened: " + mark);
-    }
+            "tokens resumed with a revocation"));
   }
 
   static Stream<Arguments> bugs() {
@@ -85,10 +83,11 @@ class RunbookSimulationTest {
 
   @Test
   void aRestoreFromABackupLosesNoLoadAndTakesNoSchemaBack() {
-    Sweep sweep = new Sweep(0, 6, THREADS, seed -> Trial.run(seed, Trial.Kind.RESTORES));
-    assertEquals(Map.of(), sweep.failures);
-    for (String mark : List.of("hub restored", "hub restored to an older schema")) {
-      assertTrue(sweep.marks.containsKey(mark), "Never happened: " + mark);
-    }
+    Sweeps.passUntilAllHappened(
+        Trial.Kind.RESTORES,
+        0,
+        6,
+        THREADS,
+        List.of("hub restored", "hub restored to an older schema"));
   }
 }

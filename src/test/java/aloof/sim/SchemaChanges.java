@@ -56,6 +56,7 @@ final class SchemaChanges {
               site,
               gateway -> {
                 gateway.privacy().edit(edit.clone().setKey(key).build(), "auditor");
+                site.takesAnySchemaSince = Math.min(site.takesAnySchemaSince, sim.nanos());
                 return true;
               });
     }

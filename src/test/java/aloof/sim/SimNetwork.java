@@ -3,6 +3,7 @@ package aloof.sim;
 import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Calls between simulated processes, with delay, loss, duplication, reordering and partitions. */
@@ -38,6 +40,8 @@ public final class SimNetwork {
   private final Map<String, Port> ports = new HashMap<>();
   private final Set<Route> cuts = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
+  private final List<Runnable> held = new ArrayList<>();
+  private Predicate<CatalogCommand> holds = _ -> false;
   private Weather weather = Weather.CALM;
 
   public SimNetwork(Simulation sim) {
@@ -71,6 +75,19 @@ public final class SimNetwork {
     added.removeAll(cuts);
     cuts.addAll(added);
     return () -> added.forEach(cuts::remove);
+  }
+
+  /**
+   * Keeps back such commands, whose calls fail, while a sender runs. Returns what delivers them.
+   */
+  Runnable holdBack(Predicate<CatalogCommand> which, Runnable sender) {
+    holds = which;
+    sender.run();
+    holds = _ -> false;
+    List<Runnable> late = List.copyOf(held);
+    held.clear();
+    sim.check(!late.isEmpty(), "No command was held back");
+    return () -> late.forEach(Runnable::run);
   }
 
   public void isolate(String process) {
@@ -190,14 +207,17 @@ public final class SimNetwork {
       deadline = sim.nanos() + timeout.toNanos();
       Supplier<CompletableFuture<R>> arrival =
           () -> server.fork(title, () -> to.handle(from.identity, method, request));
-      if (abandonChance > 0 && COMMANDS.contains(title) && sim.chance(abandonChance)) {
+      Runnable lateArrival =
+          () -> {
+            sim.mark("abandoned request delivered");
+            var _ = arrival.get();
+          };
+      if (request instanceof CatalogCommand command && holds.test(command)) {
         lost = true;
-        server.after(
-            sim.millis(0, 90_000),
-            () -> {
-              sim.mark("abandoned request delivered");
-              var _ = arrival.get();
-            });
+        held.add(() -> server.after(Duration.ZERO, lateArrival));
+      } else if (abandonChance > 0 && COMMANDS.contains(title) && sim.chance(abandonChance)) {
+        lost = true;
+        server.after(sim.millis(0, 90_000), lateArrival);
       } else {
         lost =
             !send(

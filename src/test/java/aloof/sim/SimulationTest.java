@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,9 +24,11 @@ class SimulationTest {
   @Test
   @Tag("long")
   void thePromisesHoldForHundredsOfSeedsAndTheRareBranchesRun() {
-    sweepUntilAllHappened(
+    Sweeps.passUntilAllHappened(
+        Trial.Kind.PLAIN,
         40,
         600,
+        THREADS,
         List.of(
             "abandoned request delivered",
             "bad load refused",
@@ -87,6 +88,7 @@ class SimulationTest {
             "schedule fired with all feeds",
             "schedule fired with several questions",
             "score checked",
+            "score and explanation in the calm",
             "score of a batch checked",
             "settled by foreign candidates",
             "settled by proof",
@@ -132,8 +134,8 @@ class SimulationTest {
             "solve/region/BankSearch.java",
             "Range.closedOpen(from, until)",
             "Range.closedOpen(Math.max(0, from - 1), until)"));
-    String report = report(new Variant("a wave that asks a node again", edits), 40);
-    assertTrue(report.contains(Sweep.FAILED), report);
+    Variant bug = new Variant("a wave that asks a node again", edits);
+    assertTrue(PlantedBugs.firstFailure(bug, "200", Integer.toString(THREADS)).isPresent());
   }
 
   /** Also shows that seeds reach regions that pull records from other nodes. */
@@ -166,15 +168,6 @@ class SimulationTest {
                 bug, "300", Integer.toString(THREADS), "differs from brute force at rank")
             .isPresent(),
         bug::name);
-  }
-
-  @Test
-  @Tag("long")
-  void aMissingFenceIsCaught() throws IOException {
-    for (Variant bug : PlantedBugs.MISSING_FENCES) {
-      Optional<String> failure = PlantedBugs.firstFailure(bug, "600", Integer.toString(THREADS));
-      assertTrue(failure.orElse("").contains("second copy"), () -> bug.name() + ": " + failure);
-    }
   }
 
   @Test
@@ -213,22 +206,7 @@ class SimulationTest {
   }
 
   private static Sweep sweep(long first, int count) {
-    Sweep sweep = new Sweep(first, count, THREADS);
-    if (!sweep.failures.isEmpty()) {
-      fail(
-          "Seeds " + sweep.failures.keySet() + " failed",
-          sweep.failures.values().iterator().next());
-    }
-    return sweep;
-  }
-
-  /** Every change deals the seeds anew, and the rarest events are in only a few of 600. */
-  private static void sweepUntilAllHappened(int first, int count, List<String> marks) {
-    List<String> missing = new ArrayList<>(marks);
-    for (int turn = 0; turn < 3 && !missing.isEmpty(); turn++) {
-      missing.removeAll(sweep(first + (long) turn * count, count).marks.keySet());
-    }
-    assertEquals(List.of(), missing, "Never happened");
+    return Sweeps.pass(Trial.Kind.PLAIN, first, count, THREADS);
   }
 
   private static void assertHappened(Sweep sweep, List<String> marks) {

@@ -1,5 +1,6 @@
 package aloof.sim;
 
+import com.google.common.base.Enums;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
@@ -14,7 +15,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 
-/** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS [KIND]}. */
+/** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS [KIND|SCENE]}. */
 public final class Sweep {
   static final String FAILED = "FAILED: ";
 
@@ -96,16 +97,19 @@ public final class Sweep {
     return text.lines().findFirst().orElseThrow();
   }
 
+  private static LongFunction<Simulation> named(String name) {
+    Trial.Kind kind = Enums.getIfPresent(Trial.Kind.class, name).orNull();
+    return kind == null ? Scene.valueOf(name)::play : seed -> Trial.run(seed, kind);
+  }
+
   public static void main(String[] args) {
     int count = Integer.parseInt(args[1]);
-    Trial.Kind kind =
-        args.length > 3 ? Trial.Kind.valueOf(args[3].toUpperCase(Locale.ROOT)) : Trial.Kind.PLAIN;
     Sweep sweep =
         new Sweep(
             Long.parseLong(args[0]),
             count,
             Integer.parseInt(args[2]),
-            seed -> Trial.run(seed, kind));
+            named(args.length > 3 ? args[3].toUpperCase(Locale.ROOT) : Trial.Kind.PLAIN.name()));
     sweep.marks.forEach((what, times) -> System.out.printf("%12d %s%n", times, what));
     sweep.failures.values().stream()
         .limit(1)

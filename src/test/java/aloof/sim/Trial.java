@@ -165,6 +165,9 @@ final class Trial {
     if (world.plan.shape() == Shape.NICHES) {
       new WornGroups(this).play();
     }
+    if (analyst.asksForExtras()) {
+      perform("a score and an explanation in the calm", analyst::insistOnAScoreAndAnExplanation);
+    }
   }
 
   /** Sets one to three clients to repeat an act, side by side. */

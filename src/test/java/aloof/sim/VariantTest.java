@@ -16,8 +16,7 @@ class VariantTest {
   static Stream<Variant> variants() {
     return Streams.concat(
         PlantedBugs.BUGS.stream(),
-        PlantedBugs.MISSING_FENCES.stream(),
-        PlantedBugs.MISSING_GUARDS.keySet().stream(),
+        PlantedBugs.STAGED.stream().map(PlantedBugs.Staged::bug),
         PlantedBugs.OVERDRAFTS.keySet().stream(),
         Stream.of(SmallCells.VARIANT, SmallWaves.VARIANT, SmallWindows.VARIANT));
   }

@@ -68,6 +68,8 @@ final class World {
     final List<Host> hosts = new ArrayList<>();
     final SimRaft group;
 
+    final List<Site> otherCopies = new ArrayList<>();
+
     /** The newest process of each member. */
     final Map<String, Gateway> gateways = new TreeMap<>();
 
@@ -88,6 +90,9 @@ final class World {
     int grants;
 
     boolean joinsAny;
+
+    /** When it first acknowledged that it takes any schema, in the simulation's nanoseconds. */
+    long takesAnySchemaSince = Long.MAX_VALUE;
 
     /** How often it lost its policy, or a lost one came back over what it had set since. */
     int optInsOverruled;
@@ -177,6 +182,7 @@ final class World {
               hosts.stream().map(host -> host.name).toList(),
               members);
       copy.copyId = copyId;
+      otherCopies.add(copy);
       IntStream.range(0, hosts.size()).forEach(i -> copy.hosts.get(i).port = hosts.get(i).port);
       return copy;
     }
@@ -408,7 +414,7 @@ final class World {
   private final boolean hasTokens;
 
   /** How many other copies of banks have been made. */
-  int copies;
+  private int copies;
 
   /** The ledger is founded with the first so many banks. The others run, and may be admitted. */
   World(Simulation sim, Plan plan, int founders, boolean hasTokens) {
