@@ -121,6 +121,15 @@ final class BankModel {
         .toList();
   }
 
+  /** How many of a snapshot's records are from before a time, even if every expiry took effect. */
+  long surelyOlder(Event.Pinned snapshot, long before) {
+    advanceTo(snapshot.positions().get(bank));
+    long expired = highest(expiry -> expiry.at() <= snapshot.at());
+    return rows.values().stream()
+        .filter(row -> row.time() >= expired && row.time() < before)
+        .count();
+  }
+
   private void checkBase(Event.Write write) {
     Event.Based base = bases.get(write.key());
     if (base != null) {

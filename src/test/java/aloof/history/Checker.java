@@ -37,6 +37,7 @@ final class Checker {
     OrderRules.check(history, findings);
     var rankings = ListRules.check(history, findings);
     RunRules.check(history, findings);
+    RefusalRules.check(history, findings);
     TrafficRules.check(history, traffic, rankings, findings);
     ByteRules.check(history, findings);
     traffic.forEach(crossing -> countPaths(crossing, findings));

@@ -204,6 +204,40 @@ class CheckerTest {
   }
 
   @Test
+  void aConflictNeedsAChangeOfTheSameRecordsAfterItsEtag() {
+    acknowledge(load("a", 3, 10), 3, 0);
+    for (int id : List.of(3, 1)) {
+      assertPasses();
+      Event.Write write = load("a", id, 10);
+      events.add(new Event.Based(++clock, write.key(), 2));
+      events.add(new Event.Note(++clock, RefusalRules.CONFLICT, write.key()));
+    }
+    assertBreaks(PROGRESS);
+  }
+
+  @Test
+  void aRefusalForTooFewOlderRecordsIsCounted() {
+    for (int id = 3; id <= 4; id++) {
+      assertPasses();
+      var write =
+          new Event.Write(++clock, "w" + clock, "a", List.of("" + id), new double[][] {{10}}, 5L);
+      events.add(write);
+      acknowledge(write, id, 0);
+      Event.Ask ask = ask(0);
+      pin(ask, id, id);
+      String json =
+          """
+          {"run": "%s", "status": "refused", "snapshot": %d, "top": 10, "neighbors": 1,
+           "method": "ladder", "banks": [], "neighborsBefore": "1970-01-01T00:00:01Z",
+           "reason": "Too few with an event time before then."}
+          """
+              .formatted(ask.key(), id);
+      show(ask, History.JSON.readValue(json, Run.class));
+    }
+    assertBreaks(PROGRESS);
+  }
+
+  @Test
   void anAcknowledgedExpiryMustTakeEffect() {
     loadOldRowAndExpireIt();
     events.add(new Event.Receipt(++clock, "e", 4, 0, 0));

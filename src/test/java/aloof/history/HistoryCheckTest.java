@@ -45,7 +45,14 @@ class HistoryCheckTest {
     for (LastingFaults.Kind kind : LastingFaults.Kind.values()) {
       assertTrue(findings.count("lasting faults: " + kind) > 0, findings::toString);
     }
-    assertTrue(findings.count("records settled: own group") > 0, findings::toString);
+    for (String seen :
+        List.of(
+            "records settled: own group",
+            "own lists compared",
+            "entries with older neighbors compared",
+            "writes with an etag applied")) {
+      assertTrue(findings.count(seen) > 0, () -> "No " + seen + "\n" + findings);
+    }
   }
 
   private Findings check(

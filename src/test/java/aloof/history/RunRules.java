@@ -125,7 +125,9 @@ final class RunRules {
               at >= ask.at() + ask.deadlineMillis() - CLOCK_SLACK_MILLIS || capped(ask, run, at);
           case "cancelled" -> cancels.containsKey(ask.key());
           case "refused" ->
-              lacksOlder(run) || retired(run.snapshot(), at) || lost(run.snapshot(), ask.at());
+              RefusalRules.lacksOlder(run)
+                  || retired(run.snapshot(), at)
+                  || lost(run.snapshot(), ask.at());
           default -> false;
         };
     findings.require(
@@ -149,11 +151,6 @@ final class RunRules {
           run.reason(),
           run.waitingFor());
     }
-  }
-
-  /** Rows with a time soon expire. The simulation checks that count. */
-  private static boolean lacksOlder(Run run) {
-    return run.neighborsBefore() != null && run.reason().contains("with an event time before");
   }
 
   /** The clients send only valid requests, but for runs on a snapshot that is being retired. */

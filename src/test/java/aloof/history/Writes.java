@@ -105,7 +105,7 @@ final class Writes {
               try {
                 return store(write, client.ifMatch(etag));
               } catch (Conflict _) {
-                session.history.note("late writes refused", write.key());
+                session.history.note(RefusalRules.CONFLICT, write.key());
                 return false;
               }
             })
