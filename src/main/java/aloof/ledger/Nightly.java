@@ -1,5 +1,7 @@
 package aloof.ledger;
 
+import static com.google.common.collect.Iterables.filter;
+
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.LedgerCommand;
@@ -19,10 +21,13 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -197,15 +202,50 @@ public final class Nightly {
    * Whole days are counted by the clock on the wall, so that one night's end is the next's start.
    */
   private static TimeWindow window(NightlySchedule schedule, StandingQuestion rule, LocalDate day) {
-    Duration length = StandingQuestions.length(rule);
-    long since =
-        end(schedule, rule, day.minusDays(length.toDays()))
-            - length.minusDays(length.toDays()).toMillis();
+    long days = StandingQuestions.length(rule).toDays();
+    long since = allowed(schedule, end(schedule, rule, day.minusDays(days)) - partOfDay(rule));
     // The schedule's time or zone may have changed since the last night.
-    if (length.toDays() > 0 && rule.hasWindow()) {
+    if (days > 0 && rule.hasWindow()) {
       since = Math.min(since, rule.getWindow().getUntil());
     }
-    return TimeWindow.newBuilder().setSince(since).setUntil(end(schedule, rule, day)).build();
+    long end = end(schedule, rule, day);
+    long until = allowed(schedule, end);
+    // A window of minutes can lie wholly between an edge and its midnight.
+    return TimeWindow.newBuilder().setSince(since).setUntil(until > since ? until : end).build();
+  }
+
+  private static long partOfDay(StandingQuestion rule) {
+    return StandingQuestions.length(rule).toMillis() % DAY.toMillis();
+  }
+
+  /**
+   * When the clocks go forward, two nights' edges can lie at both ends of one day in UTC. If banks
+   * would decline a night only for that, the first of the two moves back to midnight, which is
+   * always allowed. This goes by the edge alone, so windows that share it still meet.
+   */
+  private static long allowed(NightlySchedule schedule, long edge) {
+    long midnight = edge - Math.floorMod(edge, DAY.toMillis());
+    LocalDate day = local(schedule, edge).toLocalDate();
+    Set<Long> all = new HashSet<>();
+    Set<Long> firstOfTwo = new TreeSet<>();
+    for (StandingQuestion rule : filter(schedule.getQuestionsList(), StandingQuestions::rolls)) {
+      for (long beforeEnd : List.of(0L, partOfDay(rule))) {
+        List<Long> inDay =
+            day.minusDays(2)
+                .datesUntil(day.plusDays(3))
+                .map(night -> end(schedule, rule, night) - beforeEnd)
+                .filter(at -> at > midnight && at < midnight + DAY.toMillis())
+                .toList();
+        all.addAll(inDay);
+        if (inDay.size() > 1) {
+          firstOfTwo.add(inDay.getFirst());
+        }
+      }
+    }
+    int excess = Math.max(0, all.size() - Limits.SCHEDULES_EDGES);
+    return excess <= firstOfTwo.size() && firstOfTwo.stream().limit(excess).toList().contains(edge)
+        ? midnight
+        : edge;
   }
 
   /** Hours after the feed's day would be listed before they are loaded, and never again. */

@@ -19,6 +19,9 @@ public final class Limits {
   /** How many nodes should hold each partition. */
   public static final int COPIES = 3;
 
+  /** How often a bank lets the schedule's windows cut a day in UTC, beside its midnight. */
+  public static final int SCHEDULES_EDGES = 3;
+
   private Limits() {}
 
   public static void checkQuestion(int top, int neighbors) {

@@ -69,6 +69,34 @@ class NightlyTest {
     return StandingQuestion.newBuilder().setName(name).setTop(1).setNeighbors(1);
   }
 
+  /** The windows of the last of these questions, on the nights of March 28 and 29. */
+  private static List<String> aroundLondonsSpring(long... hours) {
+    NightlySchedule.Builder schedule = at("00:30", "Europe/London").toBuilder();
+    for (long length : hours) {
+      schedule.addQuestionsBuilder().setLastMillis(Duration.ofHours(length).toMillis());
+    }
+    return Stream.of("2027-03-28T00:30:00Z", "2027-03-28T23:30:00Z")
+        .map(due -> Nightly.next(schedule.setNextAt(millis(due)).build()))
+        .map(fire -> fire.getQuestionsList().getLast().getWindow())
+        .map(it -> Instant.ofEpochMilli(it.getSince()) + " " + Instant.ofEpochMilli(it.getUntil()))
+        .toList();
+  }
+
+  @Test
+  void onlyADaysFourthEdgeMovesToMidnightAndNoHourIsSkipped() {
+    assertEquals(
+        List.of(
+            "2027-03-27T00:30:00Z 2027-03-28T00:00:00Z",
+            "2027-03-28T00:00:00Z 2027-03-28T23:30:00Z"),
+        aroundLondonsSpring(6, 12, 24));
+    List<String> byTheClock =
+        List.of(
+            "2027-03-27T00:30:00Z 2027-03-28T00:30:00Z",
+            "2027-03-28T00:30:00Z 2027-03-28T23:30:00Z");
+    assertEquals(byTheClock, aroundLondonsSpring(6, 24));
+    assertEquals(byTheClock, aroundLondonsSpring(3, 6, 12, 24), "it needs fine windows anyway");
+  }
+
   @Test
   void windowsAndFeedsFollowTheLocalDays() {
     NightlySchedule schedule =

@@ -2,6 +2,7 @@ package aloof.gateway.privacy;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.model.Limits;
 import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
 import com.google.common.math.LongMath;
@@ -28,7 +29,6 @@ final class WindowEdges {
   private static final long SHIFT_MILLIS = Duration.ofHours(1).toMillis();
 
   private static final int BY_WHOLE_DAYS = 1;
-  private static final int BY_SCHEDULE = 3;
 
   private final History history;
   private final NavigableSet<Long> byOperator = new TreeSet<>();
@@ -88,7 +88,8 @@ final class WindowEdges {
     List<Long> added = newEdges(run);
     edges.addAll(added);
     if (added.stream()
-        .anyMatch(at -> inDayOf(at, edges) > (scheduled ? BY_SCHEDULE : BY_WHOLE_DAYS))) {
+        .anyMatch(
+            at -> inDayOf(at, edges) > (scheduled ? Limits.SCHEDULES_EDGES : BY_WHOLE_DAYS))) {
       added.forEach(edges::remove);
     }
   }

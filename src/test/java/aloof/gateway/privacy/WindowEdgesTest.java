@@ -25,6 +25,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** By default, no series of windows dates a record. */
 class WindowEdgesTest {
@@ -128,18 +130,36 @@ class WindowEdgesTest {
   }
 
   /** London's 00:30 is at both ends of the day in UTC on which summer time begins. */
+  @ParameterizedTest
+  @CsvSource({"00:30, Europe/London", "07:30, Europe/Berlin", "19:15, America/New_York"})
+  void aScheduleWithThreeEdgesADayIsAnsweredThroughAChangeOfTheClocks(String time, String zone) {
+    assertAnsweredInMarch(threeEdges(time, zone));
+  }
+
   @Test
   @KnownBug("clock-change-gives-a-fourth-edge")
-  void aScheduleWithThreeEdgesADayIsAnsweredThroughAChangeOfTheClocks() {
-    var schedule = NightlySchedule.newBuilder().setTime("00:30").setZone("Europe/London");
+  void alsoIfItsNeighborsAreOlderByWholeDays() {
+    NightlySchedule.Builder schedule = threeEdges("04:00", "Europe/London");
+    schedule.getQuestionsBuilder(2).setNeighborsLagMillis(DAY);
+    assertAnsweredInMarch(schedule);
+  }
+
+  private static NightlySchedule.Builder threeEdges(String time, String zone) {
+    var schedule = NightlySchedule.newBuilder().setTime(time).setZone(zone);
     for (long hours : List.of(6, 12, 24)) {
       schedule.addQuestionsBuilder().setLastMillis(hours * HOUR);
     }
-    schedule.setNextAt(Instant.parse("2027-03-26T00:30:00Z").toEpochMilli());
-    for (int night = 0; night < 5; night++) {
+    return schedule;
+  }
+
+  private void assertAnsweredInMarch(NightlySchedule.Builder schedule) {
+    long start = Instant.parse("2027-03-11T00:00:00Z").toEpochMilli();
+    schedule.setNextAt(Nightly.after(schedule.build(), start));
+    for (int night = 0; night < 22; night++) {
       LedgerCommand.Fire fire = Nightly.next(schedule.build());
       for (StandingQuestion question : fire.getQuestionsList()) {
-        assertTrue(answers("schedule", full().setWindow(question.getWindow())), "night " + night);
+        Question asked = StandingQuestions.ask(question, Question.getDefaultInstance());
+        assertTrue(answers("schedule", asked.toBuilder().setTop(1)), "night " + night);
       }
       schedule.setNextAt(fire.getNextAt());
     }
