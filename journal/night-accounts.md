@@ -52,7 +52,7 @@ Two differences stay. In each a run may get its list that had only the allowance
 
 - Each batch waits for a round trip to the coordinators and one write there. That was not timed. If it shows on a real network, let the ledger's write overlap the bank's own.
 - Four well-chosen edges still date a record to 90 minutes, or confirm a guessed time. The bank's history shows each.
-- 0.4.0 didn't record which runs were a night's reruns, so those of the last 24 hours count against the first night after the upgrade.
+- Until 0.6.0, [the last day's reruns](bugs/nights-old-reruns-cost-the-first-night.md) counted against the first night after the upgrade.
 - The first window with a new edge after a gateway's start reads the bank's whole history.
 - A run that is under way during the upgrade has no night.
 - A lone coordinator still has one clock, which is now under the README's limits.

@@ -6,4 +6,6 @@ Every run that wasn't refused counted. An incomplete one now doesn't if the ledg
 The review would exempt runs whose snapshot was never cut. That misses the later batches of a call, which name their snapshot.
 Our first fix also trusted a count that wasn't marked "at least". A tester, a model, read that a bank which is down always sets that mark.
 
+The tester of nights, a model, then showed that cancelled runs still counted. The same rule now covers them, and the test's case for that failed first.
+
 Test: `PolicyTest.scoresThatAreKnownToHaveLetNothingOutSpendNone`. A repeat after a lost answer still counts twice, since a request for scores has no key.

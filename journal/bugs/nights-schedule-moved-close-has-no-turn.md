@@ -1,6 +1,6 @@
 # A night that is moved close to the last has no turn
 
-**Closed in 0.5.0** by [the nights' accounts](../night-accounts.md). The spare night or a grant gives it a cap, and else it shares the last. The rest is as of 0.4.0.
+Open for a bank without the spare night, where it shares the last cap. [No safe fix exists](nights-late-make-up-shares-the-cap.md). The rest is as of 0.4.0.
 
 **Found by** reading the rule of turns.
 

@@ -4,6 +4,7 @@ import aloof.model.Neighborhood;
 import aloof.proto.LedgerSettings;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -11,6 +12,8 @@ import java.util.Optional;
  * restore uses one twice. Banks give each night's runs one cap, as far as their own limits allow.
  */
 public final class Nights {
+  private static final Duration LONGEST_NIGHT = Duration.ofHours(25);
+
   private Nights() {}
 
   /**
@@ -44,6 +47,25 @@ public final class Nights {
     } else if (!settings.hasSchedule()) {
       run.setNight(asked.getSnapshot());
     }
+  }
+
+  /**
+   * Whether a run repeats or makes up for the last scheduled one like it, from before nights had
+   * numbers. Release 0.4.0 knew a night's runs by this too.
+   */
+  public static boolean followsUnnumberedNight(RunRecord run, History history) {
+    Question asked = run.getQuestion();
+    return !Coverage.isPartial(asked)
+        && history
+            .newestRun(
+                run.getRequestedAt() - LONGEST_NIGHT.toMillis(),
+                first ->
+                    first.getQuestion().getRun() < asked.getRun()
+                        && first.getRequestedBy().equals(Ledger.SCHEDULE)
+                        && isLike(asked, first.getQuestion()))
+            .filter(first -> first.getNight() == 0)
+            .filter(first -> repeats(asked, first) || makesUp(asked, first, true))
+            .isPresent();
   }
 
   private static boolean repeats(Question asked, RunRecord first) {

@@ -135,7 +135,8 @@ public final class Admission {
   /** A failover can cut the ledger's count short, so this bank's own log must agree. */
   private boolean tookNothing(RunRecord run) {
     return run.getStatus() == RunRecord.Status.REFUSED
-        || (run.getStatus() == RunRecord.Status.INCOMPLETE
+        || ((run.getStatus() == RunRecord.Status.INCOMPLETE
+                || run.getStatus() == RunRecord.Status.CANCELLED)
             && RunResult.disclosedRecords(run) == 0
             && !logged.test(run.getQuestion().getRun()));
   }

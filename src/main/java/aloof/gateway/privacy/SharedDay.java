@@ -3,6 +3,7 @@ package aloof.gateway.privacy;
 import aloof.gateway.privacy.RecordCount.Share;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.ledger.Nights;
 import java.util.List;
 
 /**
@@ -28,7 +29,7 @@ record SharedDay(History history, long account, Night night, List<Long> granted,
     if (granted.contains(account) || granted.contains(drawnOn)) {
       return Share.NONE;
     }
-    if (nightsSince == ALWAYS || night.has(run) || !isScheduled(run)) {
+    if (nightsSince == ALWAYS || night.has(run) || !isScheduled(run, drawnOn)) {
       return Share.ALL;
     }
     if (at <= nightsSince) {
@@ -38,11 +39,15 @@ record SharedDay(History history, long account, Night night, List<Long> granted,
     return drawnOn < account ? Share.NEW : Share.ALL;
   }
 
-  /** An earlier release stamped no run with its night. */
-  private boolean isScheduled(long run) {
+  /** An earlier release stamped no run with its night, and drew on account 0. */
+  private boolean isScheduled(long run, long drawnOn) {
     return history
         .run(run)
-        .filter(it -> it.getScheduledNight() || it.getRequestedBy().equals(Ledger.SCHEDULE))
+        .filter(
+            it ->
+                it.getScheduledNight()
+                    || it.getRequestedBy().equals(Ledger.SCHEDULE)
+                    || (drawnOn == 0 && Nights.followsUnnumberedNight(it, history)))
         .isPresent();
   }
 }

@@ -14,6 +14,7 @@ import aloof.proto.DisclosureCommand;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.StandingQuestion;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -124,6 +125,25 @@ class NightsTest {
     assertEquals(0, after(0, "schedule", full(), 0));
     assertEquals(CAP, after(23, "b", full(), CAP));
     assertEquals(CAP, after(1, "schedule", full(), CAP));
+  }
+
+  @Test
+  @KnownBug("nights-late-make-up-shares-the-cap")
+  void alsoWithoutTheSpareNight() {
+    bank.schedule();
+    assertEquals(0, after(0, "schedule", full(), 0));
+    assertEquals(CAP, after(23, "b", full(), CAP));
+    assertEquals(CAP, after(1, "schedule", full(), CAP));
+  }
+
+  @Test
+  @KnownBug("nights-removed-bank-leaves-the-allowance")
+  void aNightHasTheRestOfItsCapOnceItsAbsentBankIsRemoved() {
+    bank.schedule();
+    bank.members = List.of("a", "b", "c");
+    assertEquals(40, after(0, "schedule", full(), 40));
+    bank.members = List.of("a", "b");
+    assertEquals(60, after(1, "operator", full(), CAP));
   }
 
   @Test
@@ -338,9 +358,37 @@ class NightsTest {
   @ParameterizedTest
   @CsvSource({"schedule, 100", "operator, 30"})
   void ofAnEarlierReleasesRunsOnlyTheScheduledLeaveTheNextNightItsCap(String askedBy, int room) {
-    long run = ask(askedBy, full());
+    upgradeAfter(unstamped(askedBy, full()));
+    assertEquals(room, after(23, "schedule", full(), CAP));
+  }
+
+  /** As under that release, a rerun's new records count for 12 hours, and another run's for 24. */
+  @ParameterizedTest
+  @CsvSource({"50, 13, 100", "50, 11, 30", "51, 13, 30"})
+  void anEarlierReleasesRerunIsItsNights(long snapshot, int hours, int room) {
+    bank.commit(unstamped("schedule", full().setSnapshot(50)));
+    bank.pass(Duration.ofHours(24 - hours));
+    upgradeAfter(unstamped("operator", full().setSnapshot(snapshot)));
+    assertEquals(room, after(hours, "schedule", full(), CAP));
+  }
+
+  @Test
+  void andSoIsItsMakeUp() {
+    bank.end(unstamped("schedule", full()), 0, 0);
+    upgradeAfter(unstamped("b", full()));
+    assertEquals(CAP, after(23, "schedule", full(), CAP));
+  }
+
+  /** A run as release 0.4.0 recorded it. */
+  private long unstamped(String askedBy, Question.Builder question) {
+    long run = ask(askedBy, question);
     bank.history.change(
         bank.history.run(run).orElseThrow().toBuilder().clearNight().clearScheduledNight());
+    return run;
+  }
+
+  /** Upgrades a bank of which 70 records have left in a run of release 0.4.0. */
+  private void upgradeAfter(long run) {
     var old = DisclosureCommand.newBuilder().setFormat(4);
     var batch = old.getBatchBuilder().setRun(run).setAt(bank.now().toEpochMilli());
     LongStream.range(-70, 0).forEach(id -> batch.addIds(RecordId.of(id).bytes()));
@@ -348,7 +396,6 @@ class NightsTest {
     bank.machine.apply(1, old.build().toByteString());
     bank.set("{'cap': 100, 'allowance': 0}");
     bank.schedule();
-    assertEquals(room, after(23, "schedule", full(), CAP));
   }
 
   @ParameterizedTest

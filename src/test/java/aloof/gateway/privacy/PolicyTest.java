@@ -28,6 +28,8 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PolicyTest {
   private TestBank bank;
@@ -128,22 +130,24 @@ class PolicyTest {
     assertEquals(Rule.SCORES_USED, judge("b", batch.setTop(1)));
   }
 
-  private void endIncomplete(Question.Builder scores, long disclosed, long answered) {
+  private void end(
+      RunRecord.Status status, Question.Builder scores, long disclosed, long answered) {
     RunRecord.Builder run = bank.alongside("b", scores).toBuilder();
     assertTrue(bank.answers(run.getQuestion().getRun(), answered));
     run.getTallyBuilder().setBytesAtLeast(true);
     run.getTallyBuilder().getBanksBuilder(1).setDisclosedRecords(disclosed);
-    bank.history.change(run.setStatus(RunRecord.Status.INCOMPLETE));
+    bank.history.change(run.setStatus(status));
   }
 
-  @Test
-  void scoresThatAreKnownToHaveLetNothingOutSpendNone() {
+  @ParameterizedTest
+  @EnumSource(names = {"INCOMPLETE", "CANCELLED"})
+  void scoresThatAreKnownToHaveLetNothingOutSpendNone(RunRecord.Status status) {
     Question.Builder batch =
         Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(50).setTop(40);
-    endIncomplete(batch, 0, 0);
-    endIncomplete(batch, 0, 0);
-    endIncomplete(batch, 40, 0);
-    endIncomplete(batch, 0, 40);
+    end(status, batch, 0, 0);
+    end(status, batch, 0, 0);
+    end(status, batch, 40, 0);
+    end(status, batch, 0, 40);
     assertEquals(Rule.ADMITTED, judge("b", batch.setTop(20)));
     assertEquals(Rule.SCORES_USED, judge("b", batch.setTop(1)));
   }
