@@ -56,7 +56,7 @@ final class RunDriver implements RunKeeper {
   private volatile Progress progress;
   private volatile List<RunDriver> group = List.of();
 
-  /** The banks that owed an answer when the run stopped. */
+  /** The banks that owed an answer when its time was up. One that ended sooner holds nobody up. */
   private volatile List<String> lastBusy = List.of();
 
   /** Kept once seen, since the bank's link may break before the run's end is written. */
@@ -115,7 +115,9 @@ final class RunDriver implements RunKeeper {
       lead.scheduler.await(CompletableFuture.anyOf(change, solving), lead.until(run.getDeadline()));
     }
     List<String> busy = busy();
-    lastBusy = busy;
+    boolean late =
+        lead.now() >= run.getDeadline() || lead.history.isGone(run.getQuestion().getSnapshot());
+    lastBusy = late ? busy : List.of();
     banks.close();
     while (isOurs()) {
       try {

@@ -389,6 +389,26 @@ class CoordinatorTest {
     assertEquals(5, RunResult.disclosedRecords(run));
   }
 
+  @Test
+  void aRunThatWaitsForItsTurnNamesNoBankThatOnlyAnEndedRunWaitedFor() {
+    var three = StartRun.newBuilder().setKey("three").setDeadlineMillis(60_000);
+    for (int k = 1; k <= 3; k++) {
+      three.addQuestionsBuilder().setName("k" + k).setTop(k).setNeighbors(k);
+    }
+    Played a = new Played("a");
+    a.sync(1);
+    // No bank is called for a member's run until all are ready.
+    a.ask(LeaderRequest.newBuilder().setStart(three));
+    a.sync(1);
+    new Played("b").sync(1);
+    // From here on, b is linked and has yet to answer a sync.
+    var _ = new Played("b", hello -> hello.setTerm(6));
+    sim.runFor(Duration.ofSeconds(6));
+    assertEquals(List.of("a", "b"), operator.cancel(1).getWaitingForList());
+    sim.runFor(Duration.ofSeconds(1));
+    assertEquals(List.of("b"), operator.cancel(3).getWaitingForList());
+  }
+
   private RunTally tallyAtEnd(RunRecord started) {
     return operator.await(started, _ -> {}).run().getTally();
   }
