@@ -9,10 +9,13 @@ import aloof.model.PastedId;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Revisions;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogHead;
 import aloof.proto.StoredVerdict;
 import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.raft.FeatureLevel;
+import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import aloof.web.http.Call;
 import aloof.web.http.HttpLimits;
@@ -34,7 +37,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Analysts' marks on their own bank's records. They stay in the bank and never alter a list. */
-public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
+public record VerdictApi(Gateway gateway, Bank bank, WebState state, Scheduler scheduler) {
   private static final Parameter BANK =
       Parameter.optional(
           "bank", "string", "The record's bank. Any but this one is refused, as ids may coincide.");
@@ -175,6 +178,7 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     if (!call.text(BANK).orElse(gateway.bank()).equals(gateway.bank())) {
       throw new Refusal("Verdicts are only for " + gateway.bank() + "'s own records.");
     }
+    requireNoRestoreDue();
     RecordId id = gateway.schema().parseId(call.id());
     StoredVerdict.Builder stored = signed(call, id, scheduler).setVerdict(verdict).setNote(note);
     VerdictChange.Builder change =
@@ -189,6 +193,16 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     }
     Marked now = marked(state.verdicts.outcome(change.getVerdict()));
     return Reply.json(now).tagged(now.revision());
+  }
+
+  /** An emptied bank can't check a revision, and its verdict would replace the backup's unseen. */
+  private void requireNoRestoreDue() {
+    CatalogHead head = bank.head();
+    if (gateway.behind().isPresent() && (head.getLastTicket() == 0 || head.getRestoring())) {
+      throw new Unavailable(
+          "%s has lost its verdicts. It takes new ones once it is restored, or loaded again."
+              .formatted(gateway.bank()));
+    }
   }
 
   private static Reply refused(Call call, StoredVerdict obstacle) {

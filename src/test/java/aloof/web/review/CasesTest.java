@@ -405,9 +405,14 @@ class CasesTest {
     cluster.wipe("bank-01-node-01");
     cluster.up();
     Eventually.holds("the bank to be behind", () -> cluster.run("status").out().contains("BEHIND"));
+    Http admin = Http.admin(cluster, "bank-01");
+    // Under this revision it saves nothing, also before the gateway knows.
+    String verdict = "/v1/verdicts" + Http.id(id(0)) + "&replaces=7";
+    Eventually.holds(
+        "verdicts to wait for a restore",
+        () -> admin.send("PUT", verdict, Map.of("verdict", "benign")).text().contains("restored"));
     Path one = file(row(1, 1, "", 1));
     assertTrue(home("ingest", one).exits(2).err().contains("lost the key"));
-    Http admin = Http.admin(cluster, "bank-01");
     Eventually.holds("the history", () -> admin.get(LIST).status() == 200);
     assertTrue(admin.get(LIST + "/export").is(200).text().contains("not its own"));
     home("pseudonyms", "--on").ok();
