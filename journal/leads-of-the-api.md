@@ -13,7 +13,7 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | A lost own list is left out without a word, or stays hidden once it is back | [Fixed earlier](bugs/api-restored-own-list-stays-hidden.md) |
 | Folders from before a bank's first link have their key dated anew | [Fixed](bugs/put-back-dates-key-anew.md) |
 | Python's `delete` takes no options, and takes bytes | [Fixed earlier](bugs/public-client-cannot-delete-verbatim-ids.md) |
-| A corrected, dropped record is exported with its old score and new values | No safe fix found. Its old values go with the earlier snapshot, and a row that read them while that lasts would change later. The row says `dropped`, the earlier list's export has the old values, and the manual now says which is which |
+| A corrected, dropped record is exported with its old score and new values | [Fixed](bugs/export-gives-old-score-to-new-values.md) |
 | `v%61lue=` reaches the access log, which also notes an export that never was | [Fixed earlier](bugs/api-access-log-takes-encoded-value.md) |
 | A formula after a semicolon | [Fixed](bugs/formula-after-a-semicolon.md) |
 | 500 for an incomplete question | [Fixed](bugs/incomplete-question-gets-500.md) |

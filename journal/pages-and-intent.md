@@ -45,7 +45,7 @@ A float32 of 4363.26 is stored as 4363.259765625, and nothing records a column's
 0.3.0 shortened whatever fits a float32, and so [rounded a float64](bugs/pages-float64-rounded.md). 0.4.0 shortened only past 15 digits.
 
 `ValueTexts` shortens past 10 digits, and all of a record whose values all fit a float32 if one has such a tail. It shows 100,000 random amounts under 100,000 as given, in either type.
-It is still a guess: a float64 such as 12345.015625 reads 12345.016, and a float32 of 600000.1 among float64 columns reads 600000.125. JSON numbers stay exact, and the text goes beside them.
+It is still a guess: a float64 such as 12345.015625 reads 12345.016, and a float32 of 600000.1 among float64 columns reads 600000.125. JSON numbers stay exact, and the text goes beside them. Since 0.6.0 the pages [show both](bugs/pages-digits-are-guessed.md).
 
 ## Found on the way
 

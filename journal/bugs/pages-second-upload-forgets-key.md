@@ -10,4 +10,4 @@
 
 **Test** `LoadsPageTest.anUnansweredUploadKeepsItsKeyAndItsNoticeThroughOthers`.
 
-**Cost** A mended file of the same name and size is refused once, if the first was stored. Keys still end with the tab.
+**Cost** A mended file of the same name and size is refused once, if the first was stored. Keys end with the tab, so closing it or signing out asks first while there are any. Kept for longer, they would outlast the session on a shared computer.

@@ -28,6 +28,7 @@ export function keyedChange<What>(kind: string, rules: Rules<What> = {}) {
   return {
     /** All requests whose outcomes are not known. */
     use: open.use,
+    get: open.get,
     find,
     forget,
     /** The last request, while its outcome is not known. Its form starts from it. */

@@ -63,7 +63,7 @@ function State({ load, loads }: { load: Receipt; loads: Receipt[] }) {
 
 export function LoadList({ query }: { query: ReturnType<typeof useLoads> }) {
   const [offset, turn] = useOffset();
-  const { loads = [], etag } = query.data ?? {};
+  const { loads = [], etag, undoableFrom = 0 } = query.data ?? {};
   const undo = useAction(takeBack, 'GET /v1/loads');
   const asked = unanswered.use();
   const open = asked.filter(({ position }) => !standingUndo(position, loads)?.confirmed);
@@ -75,7 +75,8 @@ export function LoadList({ query }: { query: ReturnType<typeof useLoads> }) {
   function action({ key = '', position = 0, undoes, keepRule }: Receipt) {
     if (undoes) return <small>Took back position {count(undoes)}</small>;
     const earlier = standingUndo(position, loads);
-    if (keepRule || earlier?.confirmed || !me().may('loader')) return null;
+    const settled = earlier ? earlier.confirmed : position < undoableFrom;
+    if (keepRule || settled || !me().may('loader')) return null;
     const ask = () =>
       confirm(`Take back the load at position ${position}, and restore what it replaced?`) &&
       undo.run({ key, position, etag });

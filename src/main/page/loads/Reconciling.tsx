@@ -6,7 +6,7 @@ import { me } from '../api/session';
 import { useConnection } from '../shell/connection';
 import { count, plural, time } from '../ui/format';
 import { Failure, Field, Form } from '../ui/forms';
-import { Bar, Card, Hint, Id, Typed } from '../ui/parts';
+import { Bar, Card, Hint, Id, Typed, Value } from '../ui/parts';
 import { Table } from '../ui/Table';
 
 function AsOf({ position }: { position: number }) {
@@ -86,7 +86,7 @@ export function StoredRecord() {
               rows={[...Object.entries(data.texts), ...data.empty.map((name) => [name, 'empty'])]}
               columns={[
                 ['Feature', ([name]) => <Typed>{name}</Typed>],
-                ['Value', ([, text]) => text, 'number'],
+                ['Value', ([name = '', text]) => <Value value={data.features[name]} text={text} />, 'number'],
               ]}
             />
           ) : (

@@ -51,6 +51,9 @@ export const loading = keyedChange<Sending>('load', {
   isSpent: (error, key) => hasStatus(error, 412) || (hasStatus(error, 400) && error.message.includes(key)),
 });
 
+// In another tab, the same file would be applied anew.
+guardUnsaved(() => progress.get() === null && loading.get().length > 0 && 'the notices of uploads without a receipt');
+
 export const unansweredUpload = ({ name, size }: File, purpose: Purpose) =>
   loading.find({ purpose, name, size, options: {} });
 

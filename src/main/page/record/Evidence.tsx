@@ -1,6 +1,6 @@
 import type { Row, Schemas } from '../api/types';
 import { count, number, percent, score } from '../ui/format';
-import { Bar, Fact, Facts, Hint, Typed } from '../ui/parts';
+import { Bar, Fact, Facts, Hint, Typed, Value } from '../ui/parts';
 import { Table } from '../ui/Table';
 import { ChangeChip } from './labels';
 
@@ -11,7 +11,7 @@ const Features = ({ label, features }: { label: string; features: Schemas['Featu
     empty="Its nearest neighbors are all equal to it."
     columns={[
       [label, (feature) => <Typed>{feature.name}</Typed>, 'feature'],
-      ['Value', (feature) => feature.text ?? 'empty', 'number'],
+      ['Value', ({ value, text }) => <Value value={value} text={text} />, 'number'],
       ['Neighbors', (feature) => number(feature.typical), 'number'],
       [
         'Share',

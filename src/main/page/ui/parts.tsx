@@ -16,6 +16,14 @@ export const Id = ({ children = '' }: { children?: string }) => (
   <bdi className={children.length <= SHORT_ID ? 'typed id short' : 'typed id'}>{children}</bdi>
 );
 
+/** A stored value. Its text takes it for a float32 if it can be one, which must hide no digit of a float64. */
+export const Value = ({ value, text = 'empty' }: { value?: number; text?: string }) => (
+  <>
+    {text}
+    {value !== undefined && Number(text) !== value && <small className="whole">exactly {value}</small>}
+  </>
+);
+
 export const Chip = ({ tone, children }: Children & { tone: Tone }) => (
   <span className={`chip ${tone}`}>{children}</span>
 );

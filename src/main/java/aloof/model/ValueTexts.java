@@ -6,8 +6,8 @@ import java.util.function.DoubleFunction;
 
 /**
  * A record's values as people read them: a float32 of 4363.26 as that, not as 4363.259765625. A
- * column's type isn't stored, so a float32 is recognized by its tail of digits. Every text names
- * its value exactly, as a float32 or as a float64.
+ * column's type isn't stored, so a float32 is recognized by its tail of digits. That is a guess,
+ * since a float64 can have the same bits. So whoever shows a shortened text shows the value too.
  */
 public final class ValueTexts {
   /** A float64 that happens to fit a float32 is short, as 1048576.125 is. */
@@ -25,6 +25,12 @@ public final class ValueTexts {
             hasTail(value) || (allFloat32 && !isCount(value))
                 ? new BigDecimal(Float.toString((float) value))
                 : BigDecimal.valueOf(value));
+  }
+
+  /** The value with all its digits, and its text if that has fewer. */
+  public static String beside(double value, String text) {
+    String whole = plain(BigDecimal.valueOf(value));
+    return whole.equals(text) ? text : whole + ", or as a float32 " + text;
   }
 
   private static boolean fitsFloat32(double value) {

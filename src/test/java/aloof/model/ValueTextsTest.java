@@ -2,7 +2,6 @@ package aloof.model;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import aloof.testing.KnownBug;
 import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.List;
@@ -33,9 +32,12 @@ class ValueTextsTest {
   }
 
   @Test
-  @KnownBug("pages-digits-are-guessed")
-  void aFloat64ThatFitsAFloat32KeepsItsDigits() {
-    assertEquals(List.of("12345.015625", "0.1"), texts(12345.015625, 0.1));
+  void aGuessNeverHidesTheStoredDigits() {
+    assertEquals(
+        "12345.015625, or as a float32 12345.016",
+        ValueTexts.beside(12345.015625, texts(12345.015625, 0.1).getFirst()));
+    assertEquals("0.1", ValueTexts.beside(0.1, texts(0.1).getFirst()));
+    assertEquals("9000", ValueTexts.beside(9000, texts(9000).getFirst()));
   }
 
   @Test

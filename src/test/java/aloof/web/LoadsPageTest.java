@@ -8,10 +8,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.openqa.selenium.Keys;
+import tools.jackson.databind.JsonNode;
 
 /** The Loads section says no more than is confirmed, and nothing that has ceased to be true. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LoadsPageTest extends OneBankPages {
   private static final String NEWEST = "#loads tbody tr:first-child";
   private static final String LIST = "*/v1/loads?offset=*";
@@ -88,6 +93,7 @@ class LoadsPageTest extends OneBankPages {
     browser.click("#check");
     browser.shows("#upload-outcome", "can be loaded", "early.csv may", "late.csv may");
     browser.screenshot("uploads-unconfirmed");
+    assertTrue(browser.asksBeforeClosing(), "the keys would end with the tab");
     Cards.load(cluster, "bank-01", Map.of("early", Cards.paying(2)));
     browser.block();
     browser.shows("#undo-" + loads().at("/0/position"));
@@ -195,6 +201,55 @@ class LoadsPageTest extends OneBankPages {
     browser.shows("#loads .notice", "Undone");
     browser.click("#load");
     browser.shows("#upload-outcome", "The earlier attempt had succeeded");
+  }
+
+  @Test
+  void aCorrectedRecordsValuesDoNotGetItsOldScore() {
+    Cards.load(cluster, "bank-01", Map.of("typo", Cards.paying(9_000_000)));
+    JsonNode before = cluster.run("run", "--top", 1, "--json").ok().json();
+    Cards.load(cluster, "bank-01", Map.of("typo", Cards.paying(9)));
+    String run = cluster.run("run", "--top", 1, "--json").ok().json().path("run").asString();
+    String export =
+        "/v1/results/%s/export?change=dropped&since=%s"
+            .formatted(run, before.path("run").asString());
+
+    JsonNode row = admin.get(export + "&format=json").ok().at("/rows/0");
+    assertEquals(9, row.at("/values/amount").asDouble());
+    assertFalse(row.has("score"));
+    double score = before.at("/outliers/0/score").asDouble();
+    assertEquals(score, row.path("lastScore").asDouble());
+    List<String> sheet = admin.get(export + "&format=plain-csv").is(200).text().lines().toList();
+    assertTrue(sheet.get(1).startsWith(",bank-01,typo,,dropped,1,"), sheet.get(1));
+    int column = List.of(sheet.getFirst().split(",", -1)).indexOf("last_score");
+    assertEquals(score, Double.parseDouble(sheet.get(1).split(",", -1)[column]));
+    visit(admin, "admin", "list/" + run + "?change=dropped");
+    browser.shows("main", "Last score", "typo");
+  }
+
+  /** Last, since it ends the others' undos. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aLoadThatIsTooOldOffersNoUndo() {
+    long old = load("old");
+    cluster.run("compact", "--bank", "bank-01", "--end-undo").ok();
+    long young = load("young");
+    visit(admin, "admin", "loads");
+    browser.shows("#undo-" + young);
+    browser.lists("#undo-" + old, List.of());
+  }
+
+  @Test
+  void aFloat64ThatFitsAFloat32KeepsItsDigits() {
+    Cards.load(cluster, "bank-01", Map.of("double", Cards.paying(12345.015625)));
+    visit(admin, "admin", "loads");
+    browser.type("#stored-id", "double", Keys.ENTER);
+    browser.shows("#stored", "12345.015625");
+    String printed = cluster.run("record", "--bank", "bank-01", "--id", "double").ok().out();
+    assertTrue(printed.contains(" 12345.015625"), printed);
+
+    String run = cluster.run("run", "--top", 104, "--json").ok().json().path("run").asString();
+    browser.driver.get(admin.origin() + "/#list/" + run + "?id=double");
+    browser.shows("#record td", "12345.015625");
   }
 
   @Test

@@ -1,9 +1,12 @@
 package aloof.cli.store;
 
+import static java.util.Objects.requireNonNull;
+
 import aloof.cli.common.Text;
 import aloof.cli.common.VerbatimWord;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
+import aloof.model.ValueTexts;
 import aloof.server.setup.ClusterFolder;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
@@ -92,7 +95,11 @@ final class RecordCommands {
       line("id", found.id());
       line("event time", Objects.toString(found.time(), "none"));
       found.attributes().forEach(Fetch::line);
-      found.texts().forEach(Fetch::line);
+      found
+          .features()
+          .forEach(
+              (name, value) ->
+                  line(name, ValueTexts.beside(value, requireNonNull(found.texts().get(name)))));
       found.empty().forEach(name -> line(name, "empty"));
     }
 

@@ -13,6 +13,7 @@ import aloof.ingest.table.Declared;
 import aloof.ingest.table.ReadOptions;
 import aloof.proto.LoadReceipt;
 import aloof.storage.catalog.Bank;
+import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import aloof.web.http.Call;
 import aloof.web.http.Route;
@@ -96,7 +97,9 @@ public record LoadApi(
 
   record Loads(
       List<Receipt.Json> loads,
-      @JsonPropertyDescription("Names the newest records. Send it as If-Match.") String etag) {}
+      @JsonPropertyDescription("Names the newest records. Send it as If-Match.") String etag,
+      @JsonPropertyDescription("Loads before this position are too old to undo.")
+          long undoableFrom) {}
 
   public List<Route> routes() {
     return List.of(
@@ -127,7 +130,9 @@ public record LoadApi(
     List<LoadReceipt> loads = call.page(bank.loads(call.pageEnd()));
     var confirmed = confirmer.confirmed().among(loads);
     return new Loads(
-        loads.stream().map(load -> Receipt.listed(load, confirmed.test(load))).toList(), etag);
+        loads.stream().map(load -> Receipt.listed(load, confirmed.test(load))).toList(),
+        etag,
+        Catalog.undoableFrom(bank.head()));
   }
 
   private Receipt.Json upload(Call call, boolean delete) {

@@ -28,8 +28,9 @@ record Row(
         @Nullable Integer bankRank,
     String bank,
     String id,
-    @JsonPropertyDescription("The pooled score. A dropped record has its earlier one.")
-        @Nullable Double score,
+    @JsonPropertyDescription("The pooled score, if the record is listed.") @Nullable Double score,
+    @JsonPropertyDescription("A dropped record's in the earlier list, perhaps with other values.")
+        @Nullable Double lastScore,
     @Nullable Change change,
     @Nullable Integer previousRank,
     @Nullable Integer previousBankRank,
@@ -93,6 +94,7 @@ record Row(
         bank,
         id,
         score,
+        lastScore,
         change,
         previousRank,
         previousBankRank,
