@@ -16,8 +16,17 @@
 
 **What failed.** Two tests say that a wiped body is the same whatever the erased rows were. It now also depends on the name, which is public. They keep their assertions, and choose salts that give both pieces one seal.
 
-**What stays.** Pieces that 0.5.0 wrote keep their weak checks until a compaction rewrites them. Rewriting all at the upgrade would copy one holder's unseen damage over the two sound copies. The changelog says how to compare the copies. Format 1 has a checksum of the whole body.
+**Pieces of 0.5.0** at first kept their weak checks, and every upgraded bank has only those. Now each holder seals its own copies under their old names (`OldPieces`): at its start, as one arrives, and in a scrub. A backup does so once it has committed.
+The seal comes from the name alone, so all copies stay equal, and indexes, proofs and the catalog still fit. A file is verified first, and replaced by a rename. Format 1 has a checksum of the whole body.
 
-A rewrite would be safe only after the three copies were compared at one state of erasure, with a majority to mend the odd one. It would also give every row a new piece, which must all be indexed anew and backed up again. That was not built.
+| Not built | Why not |
+|---|---|
+| Check a file against its name or its catalog entry | The name hides a forgotten salt, and the entry has no other checksum |
+| Have compaction rewrite them | It copies one holder's unseen damage over the two sound copies. Every row gets a new piece, to be indexed and backed up again |
+| Seal in the background | Open pieces would change under the index, and runs would read unsealed ones meanwhile |
 
-**Cost.** A loader makes one more pass over each piece's checks, and a read one more xor. Neither was measured.
+`OldPiecesTest` requires the very bytes of a new piece, for each kind, with erased rows and in bundles. `PieceTest.anotherPiecesRowIsNoticedInFormat2` starts from a file that 0.5.0 wrote.
+
+A block that was misplaced before the upgrade gets the seal too, in that copy alone. The changelog says how to compare the copies. The nodes don't: an old compaction may have spread such a block to all three.
+
+**Cost.** A loader makes one more pass over each piece's checks, and a read one more xor. Neither was measured. A node's first start reads and writes all its pieces once, and each start reads a few bytes of each.

@@ -96,9 +96,12 @@ final class BackupWriter implements AutoCloseable {
     }
   }
 
+  /** NFS, rsync and file managers leave hidden files, which a backup neither reads nor deletes. */
   private static boolean holdsOnly(Path dir, Predicate<String> own) throws IOException {
     return Files.isDirectory(dir)
-        && MoreFiles.listFiles(dir).stream().allMatch(file -> own.test(file.toFile().getName()));
+        && MoreFiles.listFiles(dir).stream()
+            .map(file -> file.toFile().getName())
+            .allMatch(own.or(name -> name.startsWith(".")));
   }
 
   /** Reads the copy back, so that one that has rotted is replaced while there is an original. */
@@ -149,6 +152,8 @@ final class BackupWriter implements AutoCloseable {
     write(root, BackupFolder.MANIFEST, ByteString.copyFrom(Checksummed.seal(body)));
     root.syncFolder();
     dropAllBut(state);
+    // Not earlier, since a backup that fails leaves the folder to the release that wrote it.
+    pieces.sealOldFiles();
   }
 
   private void dropAllBut(SiteState state) throws IOException {

@@ -132,6 +132,7 @@ public final class BankNode {
     this.scheduler = scheduler;
     Endpoint endpoint = whileInPlace(open);
     store = new PieceStore(disk);
+    store.sealOldFiles();
     peers = new BankCaller(config::members, network, scheduler);
     pace = new Throttle(scheduler);
     watch = new PeerWatch(name, network, scheduler);

@@ -43,6 +43,18 @@ class BackupWriterTest {
   }
 
   @Test
+  void hiddenFilesAmongThePiecesStopNoBackup(@TempDir Path dir) throws IOException {
+    var rows = new PieceBuilder(Schema.numbered(1, false), true);
+    rows.addId(1, null, Rows.NO_TIME);
+    PieceFile file = rows.encode(0, 1, 0);
+    var folder = new BackupFolder(dir);
+    backUp(folder, file.getRef(), file);
+    Path stray = Files.writeString(dir.resolve(BackupFolder.PIECES).resolve(".rsync.tmp"), "a");
+    backUp(folder, file.getRef(), file);
+    assertEquals("a", Files.readString(stray));
+  }
+
+  @Test
   void aBackupHasExactlyTheRowsOfItsCatalog(@TempDir Path dir) throws IOException {
     var rows = new PieceBuilder(Schema.numbered(1, false), false);
     for (int id = 0; id < 10; id++) {

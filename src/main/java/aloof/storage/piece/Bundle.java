@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
@@ -106,7 +107,22 @@ public final class Bundle {
 
   /** Throws unless these are exactly the bytes of the named bundle. */
   static void verify(PieceName name, ByteString file) {
-    slices(name, file.size(), (at, length) -> file.substring(at, at + length), _ -> true);
+    slices(name, file);
+  }
+
+  private static List<PieceFile> slices(PieceName name, ByteString file) {
+    return slices(name, file.size(), (at, length) -> file.substring(at, at + length), _ -> true);
+  }
+
+  /** The same bundle, with other bytes of the same size for each slice. */
+  static ByteString withSlices(
+      PieceName name, ByteString file, Function<PieceFile, ByteString> change) {
+    ByteString slices = ByteString.copyFrom(slices(name, file).stream().map(change).toList());
+    return file.substring(0, file.size() - slices.size()).concat(slices);
+  }
+
+  static int tableBytes(Source bundle) {
+    return tableBytes(littleEndian(bundle.read(0, FIXED_BYTES)));
   }
 
   /** The size of all that comes before the slices, by a little-endian view of a bundle. */
@@ -131,7 +147,7 @@ public final class Bundle {
     return fields.position(FIXED_BYTES);
   }
 
-  private static ByteBuffer littleEndian(ByteString bytes) {
+  static ByteBuffer littleEndian(ByteString bytes) {
     return ByteBuffer.wrap(bytes.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
   }
 

@@ -38,7 +38,8 @@ import java.util.zip.CRC32C;
  * are.
  *
  * <p>So the header can't vouch for a row, and a block of another piece would pass. Each check in
- * the body is therefore xored with the piece's {@link Seal}, which format 2 lacks.
+ * the body is therefore xored with the piece's {@link Seal}, which format 2 lacks until a node
+ * stores it again.
  *
  * <p>A piece without features holds tombstones or stamps. See also {@link FirstFormat}.
  */

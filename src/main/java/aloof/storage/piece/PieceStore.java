@@ -90,7 +90,7 @@ public final class PieceStore {
     this.journal = new PageJournal(disk);
     try {
       for (String file : disk.list()) {
-        if (file.endsWith(UNFINISHED)) {
+        if (file.endsWith(UNFINISHED) && writes(file)) {
           disk.delete(file);
         }
         PieceName.ofFile(file).ifPresent(files::add);
@@ -254,7 +254,8 @@ public final class PieceStore {
       }
       for (int i = 0; i < pieces.size(); i++) {
         verify(pieces.get(i).getRef(), pieces.get(i).getBytes());
-        disk.write(drafts.get(i), Wipe.apply(pieces.get(i)));
+        PieceName name = PieceName.of(pieces.get(i).getRef());
+        disk.write(drafts.get(i), Seal.supply(name, Wipe.apply(pieces.get(i))));
       }
     } finally {
       arrivingBytes.addAndGet(-bytes);
@@ -302,7 +303,8 @@ public final class PieceStore {
       Opened old = opened.get(name);
       if (old == null) {
         lingering.add(fresh.view()::close);
-      } else if (old.stored().erased().equals(fresh.stored().erased())) {
+      } else if (old.stored().erased().equals(fresh.stored().erased())
+          && old.stored().shape().format() == fresh.stored().shape().format()) {
         old.stored().bytes().repoint(fresh.view());
         opened.put(name, new Opened(old.stored(), old.listed(), fresh.view()));
         lingering.add(old.view()::close);
@@ -601,6 +603,8 @@ public final class PieceStore {
     if (bytes.isEmpty() && isDamaged(name)) {
       rewriteFromMemory(name);
     }
+    // It may have been put back from a backup, or have found no room at the start.
+    bytes.ifPresent(sound -> OldPieces.sealIfOld(this, name, sound));
     return bytes.map(ByteString::size).orElse(0);
   }
 
@@ -611,12 +615,21 @@ public final class PieceStore {
   /** The page cache may have the last sound copy. */
   private void rewriteFromMemory(PieceName name) {
     try {
-      ByteString cached = disk.read(name.file());
-      var ref = name.toRef().toBuilder().setErased(verify(name, cached).encoded());
-      put(List.of(PieceFile.newBuilder().setRef(ref).setBytes(cached).build()));
+      put(List.of(verified(name, disk.read(name.file()))));
     } catch (IOException | Unavailable _) {
       // It stays damaged, and is fetched from another machine.
     }
+  }
+
+  /** A file as {@link #put} takes it. Throws {@link Damage} unless it is sound. */
+  static PieceFile verified(PieceName name, ByteString file) {
+    var ref = name.toRef().toBuilder().setErased(verify(name, file).encoded());
+    return PieceFile.newBuilder().setRef(ref).setBytes(file).build();
+  }
+
+  /** Gives the files of release 0.5.0 their {@link Seal}. Best called before any is opened. */
+  public void sealOldFiles() {
+    OldPieces.sealAll(this, disk);
   }
 
   /** Takes over a file that somebody has put into the folder since the start, if there is one. */

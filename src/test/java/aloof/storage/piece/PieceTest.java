@@ -10,13 +10,14 @@ import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.PieceFile;
-import aloof.testing.KnownBug;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -147,12 +149,15 @@ class PieceTest {
   }
 
   @Test
-  @KnownBug("disks-misplaced-block-changes-the-list")
-  void anotherPiecesRowIsNoticedInFormat2() throws IOException {
+  void anotherPiecesRowIsNoticedInFormat2(@TempDir Path folder) throws IOException {
     Schema schema = Schema.numbered(3, false);
     PieceFile file = asWrittenBefore(TestPieces.encode(schema, rows(schema, 9, false)), false, 2);
     PieceShape shape = TestPieces.open(file).shape();
-    byte[] bytes = file.getBytes().toByteArray();
+    Path stored = folder.resolve(PieceName.of(file.getRef()).file());
+    Files.write(stored, file.getBytes().toByteArray());
+    new PieceStore(new FileDisk(folder)).sealOldFiles();
+    byte[] bytes = Files.readAllBytes(stored);
+    TestPieces.open(file, bytes).verify();
     bytes[shape.values()]++;
     shape.writeRowChecks(bytes, 0, 1);
     assertThrows(Damage.class, TestPieces.open(file, bytes)::verify);

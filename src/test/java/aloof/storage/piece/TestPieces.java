@@ -36,6 +36,16 @@ final class TestPieces {
     return namesake.toBuilder().setBytes(ByteString.copyFrom(file)).build();
   }
 
+  /** The piece as release 0.5.0 would have written it under this name. */
+  static PieceFile unsealed(PieceFile piece) {
+    byte[] file = piece.getBytes().toByteArray();
+    Seal.toggle(open(piece).shape(), file);
+    file[4] = PieceShape.UNSEALED_FORMAT;
+    PieceBuilder.writeChecksums(
+        PieceShape.unchecked(ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN)), file);
+    return piece.toBuilder().setBytes(ByteString.copyFrom(file)).build();
+  }
+
   static Piece open(PieceFile file) {
     return open(file, file.getBytes().toByteArray());
   }
