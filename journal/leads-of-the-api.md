@@ -37,7 +37,7 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | A pseudonym that begins with `-h` | [Fixed](bugs/id-taken-for-an-option.md) |
 | Numbers to be typed back are in the shell's locale | [Fixed earlier](bugs/public-arabic-locale-makes-no-cluster.md) |
 | Padded or cut card numbers; other marks for "not deleted" | [Fixed](bugs/sources-formula-guarded-card-ids-leak.md) [earlier](bugs/sources-zero-date-deletes-live-rows.md) |
-| `__debezium_unavailable_value` as an attribute; stray files in a backup's `pieces` | Open, and not tried |
+| `__debezium_unavailable_value` as an attribute; stray files in a backup's `pieces` | [Both](bugs/loads-debezium-placeholder-joins-cases.md) [fixed](bugs/backup-hidden-file-stops-the-next.md) |
 | One future date moves a replay | [Fixed](bugs/future-date-moves-a-replay.md) |
 | The dated report lacks two columns | [Fixed](bugs/dated-report-lacks-two-settings.md) |
 | `setup add` puts aloof's HTTPS certificate back | [Fixed](bugs/added-node-loses-own-https-certificate.md) |

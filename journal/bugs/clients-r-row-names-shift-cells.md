@@ -10,4 +10,8 @@
 
 **Test** `CsvLinesTest.rowNamesDoNotPassForATrailingSeparator`, `DeletionFileTest` and `RareSpellingsTest.rQuotesItsRowNamesAndNoNumber`, which failed before the fix.
 
-**Cost** A file with trailing separators is refused if it makes sense both ways. If the empty last column is itself a feature, and the ids are text or nothing is quoted, the file has the very bytes of a sound one with trailing separators, and is misread.
+**Later** Without quotes, and with a feature as the empty last column, the file was still misread. It is now refused if its shifted ids all differ, and either the schema lets that feature be empty or the first field counts ten or more rows from 1. The two tests after the expected failure in `RareSpellingsTest` show it.
+
+**Cost** A file with trailing separators is refused if it makes sense both ways, as when its ids count from 1 and its first feature has only different integers.
+
+**Open** for fewer than ten rows, or row names that a filter or a sort has left, if the schema forbids the empty feature. Such a file is a valid load only as one with trailing separators, whose very bytes it has. Refusing it would refuse those.

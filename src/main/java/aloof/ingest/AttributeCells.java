@@ -11,6 +11,7 @@ import aloof.model.Attributes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,10 @@ import java.util.Locale;
 /** A block's attributes, as text whichever type they were exported in. */
 final class AttributeCells {
   private static final ColumnCells ABSENT = _ -> null;
+
+  /** What Debezium sends for a value that the log lacks: as text, and as bytes in Base64 or hex. */
+  private static final List<byte[]> UNSENT =
+      spellings("__debezium_unavailable_value".getBytes(UTF_8));
 
   private final ColumnCells[] columns;
   private final byte[][] values;
@@ -32,6 +37,14 @@ final class AttributeCells {
     this.fromRejects = fromRejects;
   }
 
+  private static List<byte[]> spellings(byte[] text) {
+    return List.of(text, Base64.getEncoder().encode(text), hex(text).getBytes(UTF_8));
+  }
+
+  private static String hex(byte[] bytes) {
+    return "0x" + HexFormat.of().formatHex(bytes);
+  }
+
   int count() {
     return columns.length;
   }
@@ -42,6 +55,12 @@ final class AttributeCells {
     values[attribute] = trimmed(stored != null ? stored : text(attribute, row).getBytes(UTF_8));
     if (values[attribute].length > Attributes.MAX_VALUE_BYTES) {
       throw new BadCell("is longer than the 255 bytes that an attribute may have");
+    }
+    for (byte[] unsent : UNSENT) {
+      if (Arrays.equals(values[attribute], unsent)) {
+        throw new BadCell(
+            "stands for one that Debezium has not sent; give the table REPLICA IDENTITY FULL");
+      }
     }
     if (values[attribute].length > 0 && values[attribute][0] <= '9') {
       Ids.requireAllDigits(new String(values[attribute], UTF_8));
@@ -88,7 +107,7 @@ final class AttributeCells {
       case null -> "";
       case String text when columns[attribute].spelling() == null -> text;
       case String text -> ofCsv(fromRejects ? RejectsFile.unescape(text) : text);
-      case byte[] bytes -> "0x" + HexFormat.of().formatHex(bytes);
+      case byte[] bytes -> hex(bytes);
       case Number number -> ofNumber(number);
       case List<?> _ -> throw new BadCell("is a list, and an attribute is one text");
       case Object other -> other.toString();

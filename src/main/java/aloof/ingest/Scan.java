@@ -176,7 +176,11 @@ final class Scan implements AutoCloseable {
             schema.textIds(),
             features,
             attributes,
-            features.isEmpty() ? schema.names() : List.of());
+            features.isEmpty() ? schema.names() : List.of(),
+            schema.features().stream()
+                .filter(feature -> feature.transform().allowsEmpty())
+                .map(Schema.Feature::name)
+                .toList());
     // The count shows whether a file without bytes has lost any rows.
     boolean counted = options.declared().rows() != null && input.files().size() > 1;
     for (Path file : input.files()) {

@@ -127,7 +127,7 @@ public final class SchemaDraft {
         given.with(
             new Declared(multiline, unquoted, true, declared.idPattern(), declared.rows(), null));
     var draft = new SchemaDraft();
-    var expected = new Expected(options, false, List.of(), List.of(), List.of());
+    var expected = new Expected(options, false, List.of(), List.of(), List.of(), List.of());
     for (Iterator<Path> rest = files.iterator(); draft.wantsMore() && rest.hasNext(); ) {
       try (Table table = Formats.open(rest.next(), expected, options)) {
         draft.read(table, ColumnMap.match(table, List.of(), options), options);

@@ -89,6 +89,14 @@ class AttributesTest {
   }
 
   @Test
+  void soIsDebeziumsWordForAValueThatItLacks() {
+    for (String word :
+        List.of("__debezium_unavailable_value", "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==")) {
+      Scanned.assertRefused("Debezium", () -> read("id,a,b,card\n1,1,2," + word + "\n", null));
+    }
+  }
+
+  @Test
   void aMendedRejectKeepsItsAttributes() throws IOException {
     Path rejects = dir.resolve("rejects.csv");
     read("id,a,b,card,merchant\n1,1,2,c,m\n2,oops,2,007,=1+1\n", rejects);

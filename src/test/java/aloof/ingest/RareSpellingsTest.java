@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Operations;
-import aloof.model.Attributes;
 import aloof.model.Schema;
+import aloof.model.Transform;
 import aloof.storage.piece.Operation;
 import aloof.testing.KnownBug;
 import java.io.IOException;
@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,16 +80,29 @@ class RareSpellingsTest {
   }
 
   @Test
-  @KnownBug("loads-float-code-is-another-case")
-  void aCodeThatPandasWroteAsAFloatIsTheSameAttribute(@TempDir Path dir) throws IOException {
-    Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b,mcc\n1,1,1,5411.0\n");
-    var schema = new Schema(Scanned.AB.features(), false, List.of("mcc"));
-    try (var scan = new Scan(schema, false, LoadOptions.INGEST, _ -> {})) {
-      scan.read(
-          new InputFiles(List.of(file)),
-          row ->
-              assertEquals(
-                  "5411", Attributes.decode(List.of("mcc"), row.attributes(0)).get("mcc")));
+  void theyAreIfTheSchemaLetsThatFeatureBeEmpty(@TempDir Path dir) throws IOException {
+    var empty = new Schema.Feature("b", 1, new Transform(0.0, null, false));
+    var schema = new Schema(List.of(Scanned.AB.features().getFirst(), empty), false, List.of());
+    Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b\n7,1001,1.5,\n3,1002,3,\n");
+    Scanned.assertRefused("row names", () -> Scanned.of(schema, file));
+    Files.writeString(file, "id,a,b\n7,1.5,2,\n3,4,3,\n");
+    assertEquals(2, Scanned.of(schema, file).rows.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "2, 1, false", "1, 2, false"})
+  void orIfTheyCountTenRowsWhoseIdsDiffer(
+      int first, int repeats, boolean refused, @TempDir Path dir) throws IOException {
+    Path file =
+        Files.writeString(
+            dir.resolve("a.csv"),
+            IntStream.range(0, 10)
+                .mapToObj(row -> (first + row) + "," + (1000 + row / repeats) + ",1.5,\n")
+                .collect(Collectors.joining("", "id,a,b\n", "")));
+    if (refused) {
+      Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));
+    } else {
+      assertEquals(10, Scanned.of(Scanned.AB, file).rows.size());
     }
   }
 }

@@ -75,6 +75,10 @@ final class CsvColumns {
         .filter(at -> at >= 0);
   }
 
+  boolean mayBeEmpty(int feature) {
+    return expected.mayBeEmpty().stream().anyMatch(name -> column(name) == feature);
+  }
+
   boolean namesId(String cell) {
     return cell.equalsIgnoreCase(expected.id());
   }

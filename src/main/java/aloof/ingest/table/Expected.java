@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param others the time and the list, if the load names them
  * @param attributes no sign of a header, since a row may have such words as card and merchant too
  * @param unread the schema's features, if only ids are read
+ * @param mayBeEmpty the schema's features that have a stand-in for an empty value
  */
 public record Expected(
     String id,
@@ -17,20 +18,23 @@ public record Expected(
     List<String> features,
     List<String> others,
     List<String> attributes,
-    List<String> unread) {
+    List<String> unread,
+    List<String> mayBeEmpty) {
   public Expected(
       ReadOptions options,
       boolean textIds,
       List<String> features,
       List<String> attributes,
-      List<String> unread) {
+      List<String> unread,
+      List<String> mayBeEmpty) {
     this(
         options.idColumn(),
         textIds,
         features,
         Stream.of(options.timeColumn(), options.listColumn()).filter(Objects::nonNull).toList(),
         attributes,
-        unread);
+        unread,
+        mayBeEmpty);
   }
 
   public List<String> names() {
