@@ -1,11 +1,15 @@
-# A code that pandas wrote as a float is another case
+# A code that pandas wrote as a float was another case
 
-Open. **Found by** a reviewer of 0.5.0, a model, by reading.
+**Found by** a reviewer of 0.5.0, a model, by reading.
 
-**Steps.** Export a column of codes to CSV on a day when it has a gap. pandas writes `5411.0`, which is then another attribute than the other days' `5411`.
+**Showed as** two cases for one merchant code. On a day when its column has a gap, pandas writes `5411.0` to CSV.
 
-**Cause.** CSV has no types, and text is stored as it is.
+**Cause.** CSV has no types, and cases were grouped by their exact text.
 
-**No fix was built.** Dropping the `.0` would change true texts such as `2.0`, and part the stored cases from their new records. Refusing it would stop files that always spell their codes so.
+**Fix.** Cases and the filter take a whole number with `.0` or `,0` for that number. A case is shown as its first record spells it.
 
-**Test:** `RareSpellingsTest.aCodeThatPandasWroteAsAFloatIsTheSameAttribute`, which is expected to fail.
+Dropping the `.0` in the loader lost. It would change true texts, leave the stored records apart, and change each row's checksum, so that feeds and keyed repeats would see other rows.
+
+**Test:** `CaseValuesTest` and `CasesTest`. They replace a test of the stored text, which had assumed the loader's fix.
+
+**Cost.** The true texts `2.0` and `2` are one case. Exports keep each record's own text.

@@ -30,6 +30,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,8 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
       new Parameter("by", "string", true, "The attribute to group by.");
 
   record Case(
-      String value,
+      @JsonPropertyDescription("As its first record has it. 5411.0 and 5411 are one case.")
+          String value,
       int records,
       @JsonPropertyDescription(
               "That of its first record. Past the shared list it counts on through the bank's own.")
@@ -115,15 +117,17 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
         list.key().lacks());
   }
 
-  /** In the list's order. */
+  /** In the list's order, each under its first record's value. */
   private Map<String, List<Line>> groups(Compared list, String attribute) {
     Map<RecordId, Details> stored = reviews.requireDetails(list);
     Map<String, List<Line>> groups = new LinkedHashMap<>();
+    Map<String, String> names = new HashMap<>();
     for (Line line : list.lines()) {
       if (line.rank() != null && reviews.own(line.entry())) {
         Details details = stored.get(line.entry().id());
         String value = details == null ? "" : details.attributes().getOrDefault(attribute, "");
-        groups.computeIfAbsent(value, _ -> new ArrayList<>()).add(line);
+        String name = names.computeIfAbsent(Match.caseOf(value), _ -> value);
+        groups.computeIfAbsent(name, _ -> new ArrayList<>()).add(line);
       }
     }
     return groups;
@@ -168,10 +172,12 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
     Match match =
         Match.of(call, list, reviews)
             .orElseThrow(() -> new Refusal("Name the case by its attribute and value."));
-    List<Line> lines = groups(list, match.attribute()).get(match.value());
-    if (lines == null) {
-      throw Problem.notFound("No own record on this list has that value.");
-    }
+    Map.Entry<String, List<Line>> group =
+        groups(list, match.attribute()).entrySet().stream()
+            .filter(each -> Match.caseOf(each.getKey()).equals(Match.caseOf(match.value())))
+            .findFirst()
+            .orElseThrow(() -> Problem.notFound("No own record on this list has that value."));
+    List<Line> lines = group.getValue();
     if (lines.size() > MOST_JUDGED) {
       throw new Refusal("One verdict covers at most 2,000 records, and this case has more.");
     }
@@ -196,7 +202,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
           "A record of this case has a verdict that you have not seen, so nothing was changed. Look at the case again.");
     }
     return describe(
-        match.value(),
+        group.getKey(),
         lines,
         command.getChanges().getChangesList().stream()
             .map(change -> state.verdicts.outcome(change.getVerdict()))

@@ -14,6 +14,7 @@ import aloof.web.review.Reviews.Compared;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ record ReviewFilter(
           "verdict", "string", "Only own records marked fraud, benign or bad-data, or with none.");
 
   private static final String NONE = "none";
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("^(0|-?[1-9]\\d*)[.,]0$");
   private static final List<String> VERDICTS =
       Stream.concat(Stream.of(NONE), Stream.of(AnalystVerdict.Kind.values()).map(Json::word))
           .toList();
@@ -59,8 +61,17 @@ record ReviewFilter(
           .map(value -> new Match(attributeIn(call, ATTRIBUTE, reviews.schema(list)), value));
     }
 
+    /**
+     * The same for all values of one case. pandas writes the code 5411 as 5411.0 on a day when its
+     * column has a gap. That is stored as it is, since it may be a true text too.
+     */
+    static String caseOf(String value) {
+      return WHOLE_FLOAT.matcher(value).replaceFirst("$1");
+    }
+
     boolean holds(@Nullable Details details) {
-      return details != null && value.equals(details.attributes().get(attribute));
+      String own = details == null ? null : details.attributes().get(attribute);
+      return own != null && caseOf(own).equals(caseOf(value));
     }
   }
 
