@@ -26,4 +26,6 @@ Likewise for an image from before, if its file began with another id's image fro
 A file of images that is cut at both ends is refused, and so is the replay of a cut Snowflake file after later changes of its ids. An export whose filter drops the `INSERT` no longer deletes the record, unless the flag is set to false.
 The note keeps 900 entries of each kind. A query is read from one snapshot, so its lone halves delete as before.
 
-**No fix is possible** for a `delete` of Delta Lake whose `insert` is in another load, or for a stream without the flag. The file has the very bytes of a true deletion, which must delete. `aRecordStaysAfterAnUnmarkedFirstHalfToo` is expected to fail. Likewise, an id that is taken over from a record whose deletion is not loaded yet looks kept.
+**No fix is possible** for a `delete` of Delta Lake whose `insert` is in another load, or for a stream without the flag. Take a commit that deletes id 1, and one that overwrites it and whose `insert` is in a second file. Their first files can be equal to the byte, and the bank is in the same state.
+The manual promises that the first kind deletes once its load is acknowledged, so the second does too. Nothing else that the loader sees differs: an export of the changes has no count of a commit's rows, and no mark of its end.
+Waiting for a later version would leave a table's last deletions undone for good, and refusing would refuse every true one. The second load brings the record back, in either order. Only the user knows which files make up a commit, and can load them together. `aRecordStaysAfterAnUnmarkedFirstHalfToo` is expected to fail. Likewise, an id that is taken over from a record whose deletion is not loaded yet looks kept.

@@ -117,6 +117,17 @@ class SplitUpdatesTest {
     assertEquals(Map.of(11, 2), held());
   }
 
+  /** The versions are the rows' own times of change. */
+  @Test
+  void aChangeOfTheIdIsRefusedIfItsImageFromBeforeHasTheStoredVersion() throws IOException {
+    load(insert(1), insert(2));
+    assertRefused("log's position", () -> load(row(1, 1, "-U", ""), row(11, 2, "+U", "")));
+    load(row(2, 1, "-U", ""), row(2, 2, "+U", ""), row(3, 1, "-U", ""), row(3, 2, "+U", ""));
+    // A file that ends between two images.
+    load(row(1, 1, "-U", ""), row(4, 1, "-U", ""), row(4, 3, "+U", ""));
+    assertEquals(Map.of(1, 1, 2, 2, 3, 2, 4, 3), held());
+  }
+
   /** Delta Lake marks none, and so this row is also how it spells a true deletion. */
   @Test
   @KnownBug("loads-record-is-gone-between-an-updates-halves")

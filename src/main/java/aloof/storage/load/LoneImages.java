@@ -12,12 +12,17 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a load in which half of an update would delete a record. An update that changes an id
  * leaves an image from before alone under the old id, and one from after alone under the new. So a
  * version with more lone images from before than from after has lost some of its rows. An image
  * from after whose id was in use has lost its own, and excuses none.
+ *
+ * <p>If the versions are the rows' own times of change, an image from before has the stored version
+ * and deletes nothing. A change of the id would then leave both records, and is refused too.
  */
 final class LoneImages implements VersionedLoad.Hearer {
   private final Offers offers;
@@ -34,6 +39,15 @@ final class LoneImages implements VersionedLoad.Hearer {
   /** Those at which the id has a record to lose. */
   private final Set<Version> endingRecords = new HashSet<>();
 
+  /** Whether an image from before is its id's newest row, and has the stored version. */
+  private boolean anyAtStoredVersion;
+
+  /** One such id, if that version is of a record which stays. */
+  private @Nullable RecordId staying;
+
+  /** The versions of the images from after whose ids have no past, in the bank or in the load. */
+  private final Set<Version> ofUnknownIds = new TreeSet<>();
+
   LoneImages(Offers offers, Schema schema, IdLookup lookup) {
     this.lookup = lookup;
     this.offers = offers;
@@ -42,6 +56,7 @@ final class LoneImages implements VersionedLoad.Hearer {
 
   @Override
   public void hear(Offer offer, Ruling ruling) {
+    anyAtStoredVersion |= ruling == Ruling.SAME && offer.operation() == Operation.BEFORE;
     if (ruling != Ruling.TAKE || offer.content() != Stamp.BEFORE) {
       return;
     }
@@ -57,7 +72,7 @@ final class LoneImages implements VersionedLoad.Hearer {
 
   @Override
   public void end() {
-    if (deleting.isEmpty()) {
+    if (deleting.isEmpty() && !anyAtStoredVersion) {
       return;
     }
     for (Offers.Share share : offers.shares()) {
@@ -65,7 +80,7 @@ final class LoneImages implements VersionedLoad.Hearer {
               offers.all(share),
               Operation.BEFORE,
               Operation.AFTER,
-              deleting::containsKey,
+              version -> anyAtStoredVersion || deleting.containsKey(version),
               share.partition(),
               lookup)
           .forEach(this::count);
@@ -80,12 +95,26 @@ final class LoneImages implements VersionedLoad.Hearer {
                     .formatted(schema.formatMasked(id), version));
           }
         });
+    if (staying != null && !before.containsAll(ofUnknownIds)) {
+      throw new Refusal(
+          "The id %s has an image from before an update at its stored version, and a new id has one from after alone. If the id was changed, give a --version-column in which both images have the update's version, such as the log's position. Otherwise load this together with the files that have the rest."
+              .formatted(schema.formatMasked(staying)));
+    }
   }
 
   private void count(LoneRow lone) {
     Version version = lone.offer().version();
     if (lone.isPaired()) {
+      if (lone.first() && lone.newer().isEmpty() && lone.stored().getRecord()) {
+        staying = lone.offer().id();
+      }
       return;
+    }
+    if (!lone.first()
+        && lone.older().isEmpty()
+        && !lone.stored().hasVersion()
+        && !lone.stored().getRecord()) {
+      ofUnknownIds.add(version);
     }
     (lone.first() ? before : after).add(version);
     if (lone.first() && lone.wouldDelete()) {
