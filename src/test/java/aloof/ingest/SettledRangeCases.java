@@ -50,6 +50,21 @@ abstract class SettledRangeCases extends WatermarkCases {
   }
 
   @Test
+  void byDefaultALateRowIsFoundWithoutFetchingTheTable() throws Exception {
+    trustsVersions = false;
+    table("int");
+    insert("SELECT g, g FROM " + series(10 * MANY));
+    try (var relay = new Relay(database.port)) {
+      night(database.url(relay.address()), null);
+      long whole = relay.fromTarget.bytes.getAndSet(0);
+      insert("(0, 77777)");
+      assertEquals(List.of(0), night(database.url(relay.address()), null));
+      assertTrue(
+          relay.fromTarget.bytes.get() < whole / 25, relay.fromTarget.bytes + " of " + whole);
+    }
+  }
+
+  @Test
   void anIdsRowsInSkippedRangesStillCount() throws SQLException {
     fill();
     night();

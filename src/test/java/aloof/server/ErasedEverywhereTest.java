@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import aloof.ingest.parquet.PlainWriter;
 import aloof.model.Schema;
 import aloof.server.local.LocalCluster;
 import aloof.server.setup.ConsortiumPlan;
@@ -27,6 +28,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +108,7 @@ class ErasedEverywhereTest {
       run("ingest", file(HEADER + mark() + ordinary(60_000)));
       run("ingest", file(HEADER + mark()));
       run("ingest", file(HEADER + mark()), "--version-column", "id");
+      run("ingest", markInParquet());
       feed();
       String url = cluster.folder().apis(BANK).getFirst() + "/v1/loads?key=";
       String token = cluster.folder().token(BANK).orElseThrow();
@@ -131,6 +136,30 @@ class ErasedEverywhereTest {
   private String mark() {
     marks.add(new Mark(marks.size()));
     return marks.getLast().row();
+  }
+
+  private Path markInParquet() throws IOException {
+    var _ = mark();
+    Mark mark = marks.getLast();
+    byte[] card = mark.card().getBytes(UTF_8);
+    List<ByteBuffer> pages =
+        List.of(
+            page(Long.BYTES).putLong(mark.id()),
+            page(Double.BYTES).putDouble(mark.value()),
+            page(Double.BYTES).putDouble(-mark.value()),
+            page(Integer.BYTES + card.length).putInt(card.length).put(card));
+    Path file = inputs.resolve("mark.parquet");
+    String type =
+        "message m { required int64 id; required double a; required double b; required binary card (STRING); }";
+    try (var writer = new PlainWriter(file, MessageTypeParser.parseMessageType(type))) {
+      writer.writeGroup(List.of(new PlainWriter.Pages(1, pages)));
+      writer.end();
+    }
+    return file;
+  }
+
+  private static ByteBuffer page(int bytes) {
+    return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static String ordinary(int rows) {
