@@ -6,14 +6,14 @@ Reviewers of 0.5.0, all models, had read these in the code, or the journal had a
 |---|---|
 | A compressed part of 0 bytes is skipped | [Fixed](bugs/chase-empty-gzip-part-skipped.md), and [a plain one](bugs/loads-plain-part-cut-to-nothing.md) |
 | The rejects file respells a version | [Fixed](bugs/sources-mended-reject-changes-version.md) |
-| Other undos over rows that were passed over | [Fixed](bugs/sources-undo-removes-later-loads-rows.md). `ChangeStoriesTest` found no more in 700 seeds. [Open](bugs/loads-undo-does-not-wait-for-a-feed.md) for feeds |
+| Other undos over rows that were passed over | [Fixed](bugs/sources-undo-removes-later-loads-rows.md). `ChangeStoriesTest` found no more in 700 seeds. [Fixed](bugs/loads-undo-does-not-wait-for-a-feed.md) for feeds too |
 | A lagging log of deletions deletes a reload | [Fixed](bugs/chase-lagging-deletion-log-deletes-reload.md) |
 | Cents pass in a feature that follows the id | [Fixed](bugs/chase-rising-feature-skips-unit-check.md). A nearly constant one was not tried |
 | A version ignores `--time-format` | [Fixed](bugs/chase-version-ignores-time-format.md), also [in its own column](bugs/month-first-version-beside-another-time.md) |
 | `deleted_at` of 0 or the year 1 deletes | [Fixed](bugs/sources-zero-date-deletes-live-rows.md) |
 | A flag of 1.0 or 0.0 is a bad row | Fixed: `RareSpellingsTest`, which failed first |
 | A rounded attribute outside CSV | [Fixed](bugs/sources-rounded-attribute-merges-cards.md) |
-| The attribute `5411.0` in CSV is another case than `5411` | [Open](bugs/loads-float-code-is-another-case.md). Text is stored as it is, and respelling it would split the stored cases from their verdicts |
+| The attribute `5411.0` in CSV is another case than `5411` | [Fixed](bugs/loads-float-code-is-another-case.md) |
 | Text ids such as `1e+05` | Fixed with those attributes |
 | Guarded card numbers under `--verbatim-ids` | [Fixed](bugs/sources-formula-guarded-card-ids-leak.md), and [beside letters](bugs/loads-card-numbers-beside-letters.md) |
 | Stamps keep the id under `--watermark id` | Fixed: see `Stamp.against` |
@@ -31,14 +31,15 @@ Reviewers of 0.5.0, all models, had read these in the code, or the journal had a
 | A second header that is a valid row | No safe fix. It is a record's very bytes. `--id-pattern` and `--expect-rows` find it |
 | A line of totals under an id such as `Q1` | The same. A row may well be the sum of two others |
 | An insert at the version of its id's deletion is passed over | No safe fix. It has the form of a replay, and refusing it would stop each of those |
-| A changed id under the row's own `updated_at` leaves the old record | No safe fix found. Its image from before has the stored version, as it has when the other image came first |
+| A changed id under the row's own `updated_at` leaves the old record | [Refused](bugs/feeds-changed-id-leaves-old-record.md) if an earlier load stored the record |
 | `--completes` with a replica's lag, a proxy's filter or another driver | No safe fix. The session can't see these. `--expect-rows` does |
 | `--changes versioned` misses a change under an old watermark | No fix but the default, `full`. The option is the user's word that there is none |
 | A feed whose last load before 0.5.0 saw half its table | [No safe fix](what-a-feed-cannot-know.md). Those rows look like new ones |
 | A Zstandard file that is cut between two frames | No safe fix. It is a whole file, since the format has no last mark |
 | A JSON manifest counts two paths as one, and checksums are not compared | [Both](bugs/chase-json-manifest-misses-namesake.md) [fixed](bugs/chase-checksum-list-misses-cut-file.md). A missing name unlike all others is still not taken for a file's |
 | A Hive transaction past ten million that reads as a date | No safe fix. Sound folders have such names |
-| A refill of a foreign table that also empties a count | [Open](known-sources.md), and not tried. Such a source completes no day without `--accept-hidden-rows` |
+| A refill of a foreign table that also empties a count | No safe fix, by reading. The table was then as small in two of [three looks](known-sources.md) as one that has shrunk, and any further count can meet a refill too. No stored record is lost, and such a source completes no day without `--accept-hidden-rows` |
+| A load without `--key` that died under 0.5.0 is not resumed | Left. Its pieces have other names now, so it would send all again. Its copy stays for a day, as the manual says of any. `compact --end-undo` now names such loads, and the upgrade's steps end them. Ending them unasked would end running loads too |
 | Up to five card numbers, or a small share, pass as ids | No safe fix. One in ten other numbers looks the same |
 
 The old files on [a widened id](bugs/clients-widened-id-revives-records.md), [an idle poll](bugs/feeds-old-idle-poll-defeats-undo.md), [another type](bugs/feeds-other-type-revives-newest-rows.md), [sound CSV](bugs/files-sound-csv-refused.md) and [a footer](bugs/conn-footer-lets-totals-load.md) say "Open" only of 0.4.0. None of their tests is still expected to fail.

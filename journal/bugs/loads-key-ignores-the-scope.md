@@ -6,8 +6,8 @@
 
 **Cause** The load's digest had only its rows.
 
-**Fix** It has the scope too, unless an earlier release made the receipt. A query under a used key is still known by its text alone.
+**Fix** It has the scope too, unless an earlier release made the receipt. A query is not run again, so its receipt names the scope.
 
-**Test** `DryRunTest.soAreTheSameRowsInAnotherScope`, which failed before the fix.
+**Test** `DryRunTest.soAreTheSameRowsInAnotherScope`, which failed before the fix, and `OtherDatabaseTest.aQueryInAnotherScopeIsNoRepeat`.
 
 **Cost** None.

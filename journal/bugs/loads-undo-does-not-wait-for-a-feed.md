@@ -1,17 +1,24 @@
-# An undo doesn't wait for a feed's rows
+# An undo didn't wait for a feed's rows
 
-Open. **Found by** the fixer of versioned loads, a model.
+**Found by** the fixer of versioned loads, a model.
 
-**Steps.** Delete a record by hand, change its row under the same watermark, poll, and undo the deletion. The record has its old values until the next poll, and for good if the row has left the table by then.
+**Showed as** a record with its old values. It had been deleted by hand, its row had changed under the same watermark, a poll had passed that over, and the deletion was undone. If the row left the table before the next poll, the change was lost.
 
-**Cause.** A poll notes no [grounds](sources-undo-removes-later-loads-rows.md).
+**Cause.** A poll noted no [grounds](sources-undo-removes-later-loads-rows.md), because each poll passes over the same rows again, and an undo would have needed that of every poll since.
 
-| Weighed | Why not |
+**Fix.** A poll stands only for what is new in its source (`PollGrounds`).
+
+- Its grounds are changes by hand, expiries, and other sources' standing loads, but not the stamps of its own query.
+- The nodes also sum a hash of the rows that have grounds, which the feed's note keeps. A poll with the last one's hash names no grounds, unless an undo came between.
+- The survey's grounds count too. Its rows were not fetched, so an undo of one of them before the commit fails the poll.
+
+| Not built | Why not |
 |---|---|
-| Note them, as a file's load does | Each poll passes over the same rows again. An undo would first need that of every poll since, while the feed keeps polling |
-| Let only the newest poll hinder the undo | Undoing it makes the one before it the newest |
+| Grounds in every poll | A feed that polls each minute would leave hundreds of loads to undo first |
+| Only the newest poll hinders | Earlier ones may have passed over rows that have left the table |
+| Tell own stamps by their feed | A query without `--watermark` has none, like a file |
 | Keep the rows that lost | That stores the values of deleted records |
 
-Neither was built.
+**Tests:** `OtherDatabaseTest`, from `anUndoLosesNoRowThatAFeedHasPassedOverForIt` to `norIsAFileUndoneThatAPollHasLostTo`.
 
-**Test:** `OtherDatabaseTest.anUndoLosesNoRowThatAFeedHasPassedOverForIt`, which is expected to fail.
+**Cost.** More undos go newest first, and the feed must pause for them. A poll asks the catalog once more for each hearing. For a day after another source's versioned load it searches its stamps twice. That was not timed.

@@ -19,4 +19,4 @@ While the load stands, no ground is undone or put back. The load itself is put b
 
 **Cost.** More undos must go newest first. A receipt lists [32 ranges](history3-replay-blocks-unrelated-undo.md) of grounds. A load that passes rows over searches its stamps twice, which was not timed.
 
-**Left out.** A `--watermark` feed, and any later poll of a query with versions, names no grounds: it reads its source anew after an undo, and idle polls would hinder every undo. An earlier release's load of files that passed over any row hinders the undo of every versioned load before it, as a second tester asked.
+Polls got their grounds [later](loads-undo-does-not-wait-for-a-feed.md). An earlier release's load of files that passed over any row hinders the undo of every versioned load before it, as a second tester asked.

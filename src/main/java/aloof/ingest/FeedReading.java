@@ -13,6 +13,7 @@ import aloof.proto.WatermarkNote;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.BankClient.Note;
 import aloof.storage.load.Offer;
+import aloof.storage.load.PollGrounds;
 import aloof.storage.load.Ruling;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
@@ -41,6 +42,7 @@ final class FeedReading implements VersionedLoad.Hearer {
   private final BankClient bank;
   private final VersionRules rules;
   private final Note last;
+  private final PollGrounds grounds;
   private final Scan scan;
   private final SqlTable table;
   private final MarkColumn mark;
@@ -65,7 +67,14 @@ final class FeedReading implements VersionedLoad.Hearer {
   private Consumer<WatermarkNote> noteTaker = _ -> {};
 
   FeedReading(
-      BankClient bank, VersionRules rules, Note last, Scan scan, SqlTable table, MarkColumn mark) {
+      BankClient bank,
+      VersionRules rules,
+      Note last,
+      PollGrounds grounds,
+      Scan scan,
+      SqlTable table,
+      MarkColumn mark) {
+    this.grounds = grounds;
     this.bank = bank;
     this.rules = rules;
     this.last = last;
@@ -243,6 +252,11 @@ final class FeedReading implements VersionedLoad.Hearer {
     public void met(List<Integer> stampers) {
       feeds.addAll(stampers);
     }
+
+    @Override
+    public Optional<PollGrounds> poll() {
+      return Optional.of(grounds);
+    }
   }
 
   /** False if rows have gone since the survey. */
@@ -282,6 +296,11 @@ final class FeedReading implements VersionedLoad.Hearer {
   }
 
   @Override
+  public Optional<PollGrounds> poll() {
+    return Optional.of(grounds);
+  }
+
+  @Override
   public void begin() {
     heard = 0;
   }
@@ -316,6 +335,7 @@ final class FeedReading implements VersionedLoad.Hearer {
         WatermarkNote.newBuilder()
             .setKind(mark.kind())
             .setRejected(scan.rejected())
+            .setGrounded(grounds.hash())
             .addAllRejects(scan.rejectSample().hashes())
             .setHighest(landmarks.highest(floor, newest).value().toPlainString());
     if (!surveyed) {

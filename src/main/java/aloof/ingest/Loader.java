@@ -14,6 +14,7 @@ import aloof.model.Unavailable;
 import aloof.proto.FeatureProfile;
 import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules;
+import aloof.storage.catalog.Grounds;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.BankClient.Columns;
 import aloof.storage.load.Lacks;
@@ -23,6 +24,7 @@ import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -85,7 +87,11 @@ public final class Loader {
       @Nullable VersionRules rules,
       List<BankClient.Note> basis,
       Path folder,
-      boolean acceptsHiddenRows) {}
+      boolean acceptsHiddenRows) {
+    String scope() {
+      return Strings.nullToEmpty(options.versioning().scope());
+    }
+  }
 
   private record Checked(
       long accepted,
@@ -340,6 +346,7 @@ public final class Loader {
         LoadReceipt.newBuilder()
             .setRejected(checked.rejected())
             .setQuery(job.query())
+            .setScope(job.query() == 0 ? "" : job.scope())
             .setMayLackRows(checked.mayLackRows() && !job.acceptsHiddenRows())
             .build());
     LoadReceipt stored = commit.apply(checked.passedOver());
@@ -385,6 +392,7 @@ public final class Loader {
     boolean same =
         first.hasRejected()
             ? first.getQuery() == job.query()
+                && (Grounds.isBeforeSixth(first) || first.getScope().equals(job.scope()))
             : first.getDeletion() == options.delete()
                 && first.getUndoes() == 0
                 && !first.getExpiry()

@@ -13,6 +13,7 @@ import aloof.proto.WatermarkNote;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.BankClient.Note;
 import aloof.storage.load.Offer;
+import aloof.storage.load.PollGrounds;
 import aloof.storage.load.Ruling;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
@@ -46,6 +47,7 @@ final class SqlFeed implements Loader.Source {
   private final Path folder;
   private final Listener listener;
   private final String column;
+  private final HashCode query;
   private final Note last;
   private final FeedAdoption adoption;
   private final VersionRules rules;
@@ -63,7 +65,7 @@ final class SqlFeed implements Loader.Source {
     this.options = options;
     this.folder = folder;
     column = Objects.requireNonNull(options.versioning().versionColumn());
-    HashCode query = source.identity(column, options.delete());
+    query = source.identity(column, options.delete());
     HashCode self =
         Hashing.sha256().hashString(query + " " + ColumnMap.key(options.read().idColumn()), UTF_8);
     var made =
@@ -122,15 +124,16 @@ final class SqlFeed implements Loader.Source {
       types = new TypeCheck(mark);
       types.check(last.value().isPresent() ? last : adoption.earlier());
       BigDecimal overlap = mark.overlap(feed.overlap());
-      var made = new FeedReading(bank, rules, last, scan, table, mark);
+      boolean noUndo = last.value().isPresent() && bank.undosAfter(last.version()).isEmpty();
+      var grounds = new PollGrounds(query.asLong(), noUndo ? parse(last).getGrounded() : 0);
+      var made = new FeedReading(bank, rules, last, grounds, scan, table, mark);
       reading = made;
       made.sum(feed.trustsVersions());
       if (last.value().isEmpty() || feed.fromStart() || adoption.comparesAll()) {
         made.readAll(sink);
       } else {
         // An undo may have taken back a change that had kept its version.
-        boolean pairs =
-            !options.delete() && feed.trustsVersions() && bank.undosAfter(last.version()).isEmpty();
+        boolean pairs = !options.delete() && feed.trustsVersions() && noUndo;
         made.readWanted(pairs, overlap, folder, sink).ifPresent(listener::note);
       }
       return adoption.notes(made.sawRows());

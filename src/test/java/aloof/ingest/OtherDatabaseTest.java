@@ -1,16 +1,27 @@
 package aloof.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.sql.Database;
-import aloof.model.Refusal;
-import aloof.testing.KnownBug;
+import aloof.ingest.sql.SqlSource;
+import aloof.ingest.table.Listener;
+import aloof.model.Unavailable;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.h2.tools.Server;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** H2 stands for the databases that are reached by plain JDBC. */
@@ -82,21 +93,130 @@ class OtherDatabaseTest extends WatermarkCases {
     Scanned.assertRefused("select numbers", this::night);
   }
 
+  /** Returns the deletion's key. */
+  private String deleteByHandAndChangeTheRow() throws SQLException {
+    table("int");
+    insert("(1, 5), (2, 5)");
+    night();
+    bank.delete(1, 2);
+    database.execute("UPDATE t SET a = 7 WHERE id = 1");
+    return bank.client().loads(1).getFirst().getKey();
+  }
+
+  private String poll() {
+    night();
+    return receipt.getKey();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoLosesNoRowThatAFeedHasPassedOverForIt(boolean versioned) throws SQLException {
+    trustsVersions = versioned;
+    String deletion = deleteByHandAndChangeTheRow();
+    String first = poll();
+    poll();
+    database.execute("UPDATE t SET a = 8 WHERE id = 2");
+    String second = poll();
+    poll();
+    for (String withNews : List.of(second, first)) {
+      Scanned.assertRefused("while '" + withNews, () -> bank.client().undo(deletion));
+      bank.client().undo(withNews);
+    }
+    bank.client().undo(deletion);
+    assertEquals(List.of(1, 2), night());
+    assertEquals(7.0, bank.records().get(1).getFirst());
+  }
+
   @Test
-  @KnownBug("loads-undo-does-not-wait-for-a-feed")
-  void anUndoLosesNoRowThatAFeedHasPassedOverForIt() throws SQLException {
+  void aPollAfterAnUndonePollPassesTheRowOverAnew() throws SQLException {
+    String deletion = deleteByHandAndChangeTheRow();
+    String first = poll();
+    insert("(3, 6)");
+    poll();
+    bank.client().undo(first);
+    Scanned.assertRefused("while '" + poll(), () -> bank.client().undo(deletion));
+  }
+
+  @Test
+  void anUndoBetweenAPollsSurveyAndItsCommitFailsThePoll() throws SQLException {
+    trustsVersions = false;
+    String deletion = deleteByHandAndChangeTheRow();
+    bank.beforeNextCommit(() -> bank.client().undo(deletion));
+    assertThrows(Unavailable.class, this::night);
+    assertEquals(List.of(1), night());
+  }
+
+  @Test
+  void aPollOfUnchangedRowsHindersNoUndo() throws SQLException {
+    String deletion = deleteByHandAndChangeTheRow();
+    database.execute("UPDATE t SET a = 1");
+    poll();
+    bank.client().undo(deletion);
+    assertEquals(2, bank.records().size());
+  }
+
+  /** The file is ahead of the table, which catches up with it, or has an older row. */
+  @ParameterizedTest
+  @CsvSource({"true, 09:00:00", "false, 09:00:00", "false, 08:00:00"})
+  void norIsAFileUndoneThatAPollHasLostTo(boolean watermark, String time) throws Exception {
+    var feed = new SqlSource.Feed(watermark ? "mark" : null, false, null, false, choice);
+    table("timestamp");
+    insert("(1, '2024-01-01 07:00:00')");
+    load(feed, "first", null);
+    Path file = Files.writeString(dir.resolve("a.csv"), "id,mark,a,b\n2,2024-01-01T09:00Z,1,2\n");
+    new Loader(bank.client(), LoadKeys.given("file"), Listener.SILENT)
+        .files(
+            new InputFiles(List.of(file)),
+            LoadOptions.INGEST.with(new Versioning("mark", null, null)));
+    load(feed, "early", null);
+    insert("(2, '2024-01-01 " + time + "')");
+    assertEquals(0, load(feed, "late", null).stored().getRows());
+    load(feed, "idle", null);
+    Scanned.assertRefused("while 'late'", () -> bank.client().undo("file"));
+    bank.client().undo("late");
+    bank.client().undo("file");
+    bank.client().undo("first");
+    assertEquals(2, load(feed, "again", null).stored().getRows());
+  }
+
+  /** Of each file, these shares are zeros: all, the keys, or the stamps themselves. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0.05, 0.2", "0.5, 1"})
+  void damagedStampsReviveNoRecord(double from, double to) throws SQLException {
+    table("int");
+    insert("SELECT g, g FROM " + series(2000));
+    night();
+    bank.delete(IntStream.rangeClosed(1, 1000).boxed().toArray(Integer[]::new));
+    Map<String, ByteString> sound = bank.stampFiles();
+    bank.restartWith(
+        Maps.transformValues(
+            sound,
+            file -> {
+              byte[] bytes = file.toByteArray();
+              Arrays.fill(bytes, (int) (from * bytes.length), (int) (to * bytes.length), (byte) 0);
+              return ByteString.copyFrom(bytes);
+            }));
+    assertThrows(Unavailable.class, this::night);
+    bank.restartWith(sound);
+    assertEquals(List.of(), night());
+    assertEquals(1000, bank.records().size());
+  }
+
+  private Receipt load(SqlSource.Feed feed, String key, String scope) {
+    return new Loader(bank.client(), LoadKeys.given(key), Listener.SILENT)
+        .query(
+            new SqlSource(TestDatabase.at(database.url()), query, feed),
+            dir,
+            LoadOptions.INGEST.with(new Versioning("mark", null, scope)));
+  }
+
+  @Test
+  void aQueryInAnotherScopeIsNoRepeat() throws SQLException {
     table("int");
     insert("(1, 5)");
-    night();
-    bank.delete(1);
-    String deletion = bank.client().loads(1).getFirst().getKey();
-    database.execute("UPDATE t SET a = 7");
-    night();
-    try {
-      bank.client().undo(deletion);
-    } catch (Refusal _) {
-      return;
-    }
-    assertEquals(7.0, bank.records().get(1).getFirst());
+    load(SqlSource.Feed.NONE, "monday", "cards");
+    assertTrue(load(SqlSource.Feed.NONE, "monday", "cards").repeated());
+    Scanned.assertRefused("other rows", () -> load(SqlSource.Feed.NONE, "monday", "loans"));
+    Scanned.assertRefused("other rows", () -> load(SqlSource.Feed.NONE, "monday", null));
   }
 }

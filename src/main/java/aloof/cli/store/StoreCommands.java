@@ -251,6 +251,13 @@ public final class StoreCommands {
                 + undoableFrom
                 + " on can still be undone, so their ids and the rows that they replaced or deleted are kept. To erase those now, add --end-undo.");
       }
+      List<String> open = endUndo ? client.openLoads() : List.of();
+      if (!open.isEmpty()) {
+        System.err.println(
+            "Unfinished loads keep their own copies of rows for up to a day: "
+                + String.join(", ", open)
+                + ". To erase one that has died, run aloof loads --abort KEY, and compact again.");
+      }
       BankHealth health = client.health();
       System.out.println(
           Text.format(

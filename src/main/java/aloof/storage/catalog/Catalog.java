@@ -45,6 +45,7 @@ import java.util.stream.Stream;
  */
 public final class Catalog implements StateMachine {
   public static final String NAME = "catalog";
+  public static final String ABORTED = "The load was aborted and stored nothing. Start it again.";
 
   private static final int FORMAT = 3;
   private static final int KEPT_EXPIRY_KEYS = 64;
@@ -336,8 +337,7 @@ public final class Catalog implements StateMachine {
   private WriteTicket requireOpen(CatalogCommand.Written written, String key) {
     WriteTicket open =
         ticket(t -> t.getNumber() == written.getTicket() && t.getKey().equals(key))
-            .orElseThrow(
-                () -> new Refusal("The load was aborted and stored nothing. Start it again."));
+            .orElseThrow(() -> new Refusal(ABORTED));
     partitions.check(written);
     return open;
   }
@@ -515,6 +515,10 @@ public final class Catalog implements StateMachine {
 
   synchronized List<LoadReceipt> restingOn(List<Long> positions) {
     return loads.restingOn(positions);
+  }
+
+  synchronized List<LoadReceipt> versionedExcept(long query) {
+    return loads.versionedExcept(query, undoableFrom(head));
   }
 
   synchronized SeenRecords seen() {

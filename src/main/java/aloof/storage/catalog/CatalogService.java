@@ -116,6 +116,9 @@ public final class CatalogService {
     if (query.getGroundsCount() > 0) {
       return catalog.restingOn(query.getGroundsList());
     }
+    if (query.hasVersionedExcept()) {
+      return catalog.versionedExcept(query.getVersionedExcept());
+    }
     if (query.hasPosition()) {
       return catalog.receiptAt(query.getPosition()).stream().toList();
     }

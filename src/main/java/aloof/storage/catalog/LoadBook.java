@@ -111,6 +111,17 @@ final class LoadBook {
         .reversed();
   }
 
+  /** As in a {@code LoadsQuery}. */
+  List<LoadReceipt> versionedExcept(long query, long undoableFrom) {
+    return from(undoableFrom).stream()
+        .filter(
+            change ->
+                receiptAt(root(change.getPosition()))
+                    .filter(load -> load.hasPassedOver() && load.getQuery() != query)
+                    .isPresent())
+        .toList();
+  }
+
   /** Only to replay a commit of release 0.4.0. */
   boolean anyBegunAfter(RequestArrival arrival) {
     return from(arrival.getPosition() + 1).stream()

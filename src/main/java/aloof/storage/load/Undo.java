@@ -70,9 +70,9 @@ final class Undo {
           earlier(begun.getResult().getReceipt()), true, begun.getResult().getRevision());
     }
     long ticket = begun.getResult().getTicket();
+    var fanout =
+        new Fanout(Target.following(begun.getUpdate(), peers, scheduler), peers, scheduler);
     try {
-      var fanout =
-          new Fanout(Target.following(begun.getUpdate(), peers, scheduler), peers, scheduler);
       CatalogResult done = commit(begun.getResult(), fanout);
       return new BankClient.Undone(done.getReceipt(), false, done.getRevision());
     } catch (Refusal e) {
@@ -81,7 +81,20 @@ final class Undo {
           CatalogCommand.newBuilder().setAbortTicket(ticket).setUnlessShared(e instanceof Conflict);
       long revision = command(abort).getResult().getRevision();
       // The load that touched the ids may be this same undo, sent twice.
-      return new BankClient.Undone(earlier(receiptOf(key).orElseThrow(() -> e)), true, revision);
+      LoadReceipt twin = receiptOf(key).orElseThrow(() -> causeOf(e, fanout));
+      return new BankClient.Undone(earlier(twin), true, revision);
+    }
+  }
+
+  /** A twin that was refused has ended the shared ticket, and its reason is this one's too. */
+  private Refusal causeOf(Refusal refusal, Fanout fanout) {
+    try {
+      if (Catalog.ABORTED.equals(refusal.getMessage())) {
+        ask(fanout, head(), 0);
+      }
+      return refusal;
+    } catch (Refusal cause) {
+      return cause;
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -64,6 +65,11 @@ public final class VersionedLoad implements AutoCloseable {
       return false;
     }
 
+    /** Present if the rows come from a query that is read again and again. */
+    default Optional<PollGrounds> poll() {
+      return Optional.empty();
+    }
+
     default Hearer andThen(Hearer next) {
       return new Both(this, next);
     }
@@ -98,6 +104,11 @@ public final class VersionedLoad implements AutoCloseable {
     public boolean followsSurvey() {
       return first.followsSurvey() || second.followsSurvey();
     }
+
+    @Override
+    public Optional<PollGrounds> poll() {
+      return first.poll().or(second::poll);
+    }
   }
 
   private record Ruled(List<Offer> offers, ByteString rulings, List<JudgeReply> replies) {}
@@ -111,7 +122,7 @@ public final class VersionedLoad implements AutoCloseable {
   private final int partitions;
   private final Offers offers;
   private final Set<Integer> restamped = new TreeSet<>();
-  private @Nullable LoadGrounds grounds;
+  private PollGrounds.@Nullable Found found;
   private @Nullable SplitUpdates split;
 
   /**
@@ -148,7 +159,12 @@ public final class VersionedLoad implements AutoCloseable {
     CatalogUpdate state = state();
     var _ = findSplitUpdates(state);
     judge(state, false, hearer);
+    hearer.poll().ifPresent(poll -> poll.setSurveyed(found(), state.getHead().getPosition()));
     hearer.end();
+  }
+
+  private PollGrounds.Found found() {
+    return Objects.requireNonNullElse(found, PollGrounds.Found.NOTHING);
   }
 
   /** After a ruling, the records that stay until another load has the rest of their updates. */
@@ -192,7 +208,6 @@ public final class VersionedLoad implements AutoCloseable {
     if (load.committed().isPresent()) {
       return load.commit();
     }
-    // A feed reads its source anew after an undo.
     boolean once = rules.getFeed() == 0 && !hearer.followsSurvey();
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = saltedState();
@@ -200,9 +215,14 @@ public final class VersionedLoad implements AutoCloseable {
       findSplitUpdates(state).ifPresent(load::restOnNote);
       hearer.begin();
       judge(state, once, hearer.andThen(winners));
+      hearer.poll().ifPresent(poll -> poll.setFetched(found(), peers));
       hearer.end();
       winners.end();
-      load.restOn(grounds);
+      Optional<LoadGrounds> grounds =
+          once || hearer.poll().isEmpty()
+              ? Optional.ofNullable(found).map(PollGrounds.Found::grounds)
+              : hearer.poll().get().news();
+      load.restOn(grounds.orElse(null));
       load.describe(
           LoadReceipt.newBuilder()
               .setPassedOver(passedOver + offers.count() - winners.taken())
@@ -238,18 +258,19 @@ public final class VersionedLoad implements AutoCloseable {
 
   private void judge(CatalogUpdate state, boolean wantsGrounds, Hearer given) {
     requireSamePartitions(state);
-    grounds = null;
+    found = null;
     var images = new LoneImages(offers, schema, lookup(state));
     Hearer hearer = given.followsSurvey() ? given : given.andThen(images);
     var fanout = new Fanout(Target.following(state, peers, scheduler), peers, scheduler);
-    JudgeRequest question =
+    var asked =
         JudgeRequest.newBuilder()
             .setRules(rules)
             .setWantsGrounds(wantsGrounds)
             .addAllFeatures(schema.names())
             .setMinPosition(state.getHead().getPosition())
-            .setHistory(state.getHead().getHistory())
-            .build();
+            .setHistory(state.getHead().getHistory());
+    given.poll().ifPresent(poll -> asked.setPoll(poll.question(peers)));
+    JudgeRequest question = asked.build();
     Deque<Asking> asking = new ArrayDeque<>();
     for (Offers.Share share : offers.shares()) {
       while (asking.size() >= MOST_ASKING
@@ -296,7 +317,7 @@ public final class VersionedLoad implements AutoCloseable {
       hearer.met(reply.getMetList());
       restamped.addAll(reply.getRestampedList());
       if (reply.hasGrounds()) {
-        grounds = grounds == null ? reply.getGrounds() : Grounds.union(grounds, reply.getGrounds());
+        found = found().and(new PollGrounds.Found(reply.getGrounds(), reply.getGrounded()));
       }
     }
     ByteString.ByteIterator rulings = ruled.rulings().iterator();

@@ -4,7 +4,6 @@ import aloof.model.Attributes;
 import aloof.model.Rows;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
-import aloof.proto.LoadGrounds;
 import aloof.proto.StoredId;
 import aloof.proto.VersionRules;
 import aloof.rpc.Endpoint;
@@ -18,6 +17,7 @@ import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,7 +58,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
         (row, contest) -> hearing.decide(row, contest, records.getOrDefault(row, Set.of())));
     JudgeReply.Builder reply = hearing.reply();
     if (!hearing.passedOver.isEmpty()) {
-      reply.setGrounds(grounds(view, request, hearing));
+      addGrounds(view, request, hearing, reply);
     }
     return reply.build();
   }
@@ -142,12 +142,17 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     void decide(int row, Contest contest, Set<Long> record) {
       Ruling ruling = contest.ruling(record);
       rulings[row] = ruling.code();
-      passedOver.set(
-          row, request.getWantsGrounds() ? ruling != Ruling.TAKE : ruling == Ruling.CAUGHT_UP);
+      passedOver.set(row, needsGrounds(ruling));
       Stamp stamp = contest.stamp();
       if (stamp != null && ruling.stamps()) {
         restamped.add(stamp.feed());
       }
+    }
+
+    private boolean needsGrounds(Ruling ruling) {
+      return request.getWantsGrounds()
+          ? ruling != Ruling.TAKE
+          : ruling == Ruling.CAUGHT_UP || (request.hasPoll() && !ruling.stamps());
     }
 
     JudgeReply.Builder reply() {
@@ -182,19 +187,41 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
   }
 
   /** A row has lost to its id's stamps, and to its records too if the ruling has read those. */
-  private LoadGrounds grounds(CatalogView view, JudgeRequest request, Hearing hearing) {
+  private void addGrounds(
+      CatalogView view, JudgeRequest request, Hearing hearing, JudgeReply.Builder reply) {
     OfferedIds byStamp = ids(view, request, hearing.passedOver.stream());
     int[] read = hearing.passedOver.stream().filter(hearing.undecided::containsKey).toArray();
     OfferedIds byRecord = ids(view, request, Arrays.stream(read));
+    boolean anyStamp = request.getWantsGrounds() || !request.hasPoll();
+    Set<Long> others = Set.copyOf(request.getPoll().getOthersList());
+    boolean readsStamps = anyStamp || !others.isEmpty();
+    if (!readsStamps && read.length == 0) {
+      return;
+    }
     var finder = new GroundsFinder(view);
     for (ListedPiece listed : fetcher.all(view, request.getPartition())) {
-      if (listed.piece().stamps()) {
-        finder.add(listed, byStamp);
-      } else if (read.length > 0) {
-        finder.add(listed, byRecord);
+      if (listed.piece().stamps() && readsStamps) {
+        finder.add(listed, byStamp, origin -> anyStamp || others.contains(origin));
+      } else if (!listed.piece().stamps() && read.length > 0) {
+        finder.add(listed, byRecord, _ -> true);
       }
     }
-    return finder.found();
+    reply.setGrounds(finder.found());
+    if (request.hasPoll()) {
+      reply.setGrounded(finder.rows().mapToLong(row -> hash(request, row)).sum());
+    }
+  }
+
+  private static long hash(JudgeRequest request, int row) {
+    Version version = version(request, row);
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putLong(request.getKeys(row))
+        .putLong(version.high())
+        .putLong(version.low())
+        .putLong(request.getContents(row))
+        .hash()
+        .asLong();
   }
 
   /** For those of the asked rows whose ids have a record, its {@link RecordContents}. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Conflict;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -183,6 +184,23 @@ class RivalsTest {
         };
     request().undo("day");
     bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void eachOfTwoRefusedUndosHearsTheReason() {
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    List<Refusal> refusals = new ArrayList<>();
+    Runnable undo = () -> refusals.add(assertThrows(Refusal.class, () -> bank.client.undo("day")));
+    bank.steps.beforeNext(
+        CatalogCommand::hasCommit,
+        () -> {
+          bank.load(bank.rows(0, 1, 3));
+          undo.run();
+        });
+    undo.run();
+    assertEquals(2, refusals.size());
+    refusals.forEach(each -> assertTrue(each.getMessage().contains("touched 1"), each::toString));
+    assertEquals(List.of(), bank.client.openLoads());
   }
 
   @Test

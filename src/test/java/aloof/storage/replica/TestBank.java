@@ -8,6 +8,7 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogQuery;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
 import aloof.proto.SchemaChange;
 import aloof.proto.SchemaVersion;
 import aloof.rpc.Caller;
@@ -19,9 +20,11 @@ import aloof.storage.load.BankClient;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceName;
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -86,6 +89,24 @@ public final class TestBank {
     bank.endUndoAndCompact();
   }
 
+  /** The node's files of stamps, by name. */
+  public Map<String, ByteString> stampFiles() {
+    Map<String, ByteString> files = bank.disks.get(node).image();
+    return listedPieces()
+        .filter(PieceRef::getStamps)
+        .map(ref -> PieceName.of(ref).file())
+        .collect(Collectors.toMap(name -> name, files::get));
+  }
+
+  /** Cuts the power, and starts the node with these files in place of those of their names. */
+  public void restartWith(Map<String, ByteString> files) {
+    bank.cutPower(node);
+    Map<String, ByteString> image = bank.disks.get(node).image();
+    image.putAll(files);
+    bank.disks.get(node).restore(image);
+    bank.start(node);
+  }
+
   public boolean hasOnDisk(byte[] bytes) {
     return bank.disks.get(node).image().values().stream()
         .anyMatch(file -> Bytes.indexOf(file.toByteArray(), bytes) >= 0);
@@ -99,11 +120,8 @@ public final class TestBank {
 
   /** The rising ids that a versioned load has just stored or deleted. */
   public List<Integer> idsOf(LoadReceipt load) {
-    var query = CatalogQuery.newBuilder().setLatest(true);
-    IntStream.range(0, 4).forEach(partition -> query.addKnownBuilder().setPartition(partition));
     var files = bank.disks.get(node).image();
-    return caller.askCatalog(BankCalls.QUERY, query.build()).getPartitionsList().stream()
-        .flatMap(partition -> partition.getPiecesList().stream())
+    return listedPieces()
         .filter(ref -> ref.getPosition() == load.getPosition() && !ref.getStamps())
         .map(
             ref -> PieceFile.newBuilder().setRef(ref).setBytes(files.get(PieceName.of(ref).file())))
@@ -112,5 +130,12 @@ public final class TestBank {
         .map(id -> (int) id.asLong())
         .sorted()
         .toList();
+  }
+
+  private Stream<PieceRef> listedPieces() {
+    var query = CatalogQuery.newBuilder().setLatest(true);
+    IntStream.range(0, 4).forEach(partition -> query.addKnownBuilder().setPartition(partition));
+    return caller.askCatalog(BankCalls.QUERY, query.build()).getPartitionsList().stream()
+        .flatMap(partition -> partition.getPiecesList().stream());
   }
 }
