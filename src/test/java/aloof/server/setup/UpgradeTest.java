@@ -1,5 +1,6 @@
 package aloof.server.setup;
 
+import java.nio.file.NoSuchFileException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -110,6 +111,7 @@ class UpgradeTest {
       }
       cluster.up();
       checkAnswers();
+      assertEquals(List.of(), unsealedPieces());
 
       // Emptied members get the migrated state from the others, and all start from it again.
       cluster.wipe("coordinator-2");
@@ -164,6 +166,23 @@ class UpgradeTest {
   }
 
   /** Asks every gateway what the old release was asked. */
+  /** Those of format 2, in which a block of another piece would pass. */
+  private List<Path> unsealedPieces() throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(cluster.dataDir("bank-01-node-01").resolve("pieces"), "*.piece")) {
+      for (Path file : files) {
+        try {
+          if (Files.readAllBytes(file)[4] == 2) {
+            found.add(file);
+          }
+        } catch (NoSuchFileException _) {
+          // A compaction has replaced it.
+        }
+      }
+    }
+    return found;
+  }
+
   private void checkAnswers() throws IOException {
     for (String line : Files.readAllLines(root.resolve("expected/answers.jsonl"))) {
       JsonNode old = JsonMapper.shared().readTree(line);
