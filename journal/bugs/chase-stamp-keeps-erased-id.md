@@ -14,4 +14,4 @@ The marker is not the lowest version. A source that later offered the id under a
 
 **What stays.** Stamps of earlier releases, and a version that is a copy of the id under another name. A feed's note [had ids too](feed-note-keeps-watermarks.md).
 
-**Cost.** If such a feed changes to a true counter, each row that is first seen under it counts as of the same version. So a change by hand stands one change longer.
+Against another column's versions the marker was at first equal too, which [was wrong](clients5-id-stamp-outranks-later-changes.md).

@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import org.jspecify.annotations.Nullable;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
@@ -8,7 +9,6 @@ import aloof.storage.load.Offer;
 import aloof.storage.load.Ruling;
 import aloof.storage.load.ValueSizes;
 import aloof.storage.load.VersionedLoad;
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -43,7 +42,7 @@ final class UnitCheck {
   private final Schema schema;
   private final Profile history;
   private final Function<List<String>, ValueSizes> stored;
-  private final Supplier<ValueSizes> smallSample;
+  private @Nullable ValueSizes smallSample;
   private final Listener listener;
   private final List<Suspect> inFiles = new ArrayList<>();
   private int files;
@@ -62,7 +61,14 @@ final class UnitCheck {
     this.history = history;
     this.stored = stored;
     this.listener = listener;
-    smallSample = Suppliers.memoize(() -> stored.apply(List.of()));
+  }
+
+  /** Without a lock, since a simulated bank must not be run under a monitor. */
+  private ValueSizes smallSample() {
+    if (smallSample == null) {
+      smallSample = stored.apply(List.of());
+    }
+    return smallSample;
   }
 
   void check(Profile rows) {
@@ -110,7 +116,7 @@ final class UnitCheck {
     List<Suspect> left =
         suspects.stream()
             .filter(
-                each -> isRare(name(each), smallSample.get()) || hasMoved(each, smallSample.get()))
+                each -> isRare(name(each), smallSample()) || hasMoved(each, smallSample()))
             .toList();
     if (left.isEmpty()) {
       return;
@@ -134,8 +140,8 @@ final class UnitCheck {
 
   private ValueSizes lookCloser(List<String> names) {
     // A sample is at least about half as large as asked, unless it has all records.
-    if (smallSample.get().records() < ValueSizes.SAMPLE / 4) {
-      return smallSample.get();
+    if (smallSample().records() < ValueSizes.SAMPLE / 4) {
+      return smallSample();
     }
     ValueSizes bank = stored.apply(names);
     List<String> rare = names.stream().filter(name -> isRare(name, bank)).toList();

@@ -1,5 +1,9 @@
 package aloof.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.protobuf.ByteString;
+import aloof.model.Pseudonyms;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,12 +28,16 @@ class IdAsVersionTest {
   private int loads;
 
   private void load(String rows) throws IOException {
+    load("ID", rows);
+  }
+
+  private void load(String versionColumn, String rows) throws IOException {
     Path file = Files.writeString(dir.resolve(++loads + ".csv"), "id,a,b\n" + rows);
     new Loader(bank.client(), LoadKeys.given("load " + loads), Listener.SILENT)
         .files(
             new InputFiles(List.of(file)),
             dir,
-            LoadOptions.INGEST.with(new Versioning("ID", null, null)));
+            LoadOptions.INGEST.with(new Versioning(versionColumn, null, null)));
   }
 
   @Test
@@ -44,5 +52,19 @@ class IdAsVersionTest {
 
     load(ID + ",1,1\n7,3,3\n");
     assertEquals(Map.of(7, List.of(3.0, 3.0)), bank.records());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherColumnsVersionsAreComparedWithTheId(boolean pseudonyms) throws IOException {
+    if (pseudonyms) {
+      bank.client().usePseudonyms(ByteString.copyFrom(new byte[Pseudonyms.KEY_BYTES]));
+    }
+    load("10,1,1\n20,1,1\n30,1,1\n");
+    Path ids = Files.writeString(dir.resolve("ids.csv"), "id\n10\n20\n30\n");
+    new Loader(bank.client(), LoadKeys.random(), Listener.SILENT)
+        .files(new InputFiles(List.of(ids)), LoadOptions.DELETE);
+    load("a", "10,20,2\n20,20,3\n30,20,4\n");
+    assertEquals(List.of(List.of(20.0, 2.0)), List.copyOf(bank.records().values()));
   }
 }

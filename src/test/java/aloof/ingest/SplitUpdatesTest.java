@@ -1,5 +1,10 @@
 package aloof.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.collect.ObjectArrays;
+import java.util.stream.IntStream;
+import java.util.Set;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -90,6 +95,49 @@ class SplitUpdatesTest {
     assertRefused("together", () -> load(before(1)));
     load(before(1), after(11));
     assertEquals(Map.of(11, 2), held());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIsAmongMoreThanANoteHolds(boolean newIdsFirst) throws IOException {
+    List<Integer> ids = IntStream.rangeClosed(1, 1000).boxed().toList();
+    load(ids.stream().map(SplitUpdatesTest::insert).toArray(String[]::new));
+    String[] first = ids.stream().map(id -> "%d,1,1,%d,DELETE,TRUE".formatted(id, 1 + id)).toArray(String[]::new);
+    String[] second = ids.stream().map(id -> "%d,1,1,%d,INSERT,TRUE".formatted(-id, 1 + id)).toArray(String[]::new);
+    load(newIdsFirst ? second : first);
+    assertRefused("together", () -> load((newIdsFirst ? first : second)[0]));
+    load(ObjectArrays.concat(first, second, String.class));
+    assertEquals(Set.copyOf(Lists.transform(ids, id -> -id)), held().keySet());
+  }
+
+  @Test
+  void orAnEarlierLoadOfOtherIdsIsUndone() throws IOException {
+    load(insert(1), insert(2));
+    load(row(2, 5, "DELETE", "TRUE"), row(22, 5, "INSERT", "TRUE"));
+    String other = bank.client().loads(1).getFirst().getKey();
+    load(before(1));
+    bank.client().undo(other);
+    assertRefused("together", () -> load(after(11)));
+  }
+
+  @Test
+  void aChangeToAnIdWhoseDeletionCameLateIsAppliedByTheLoadOfBoth() throws IOException {
+    load(insert(1), insert(7));
+    String deletion = row(7, 2, "DELETE", "FALSE");
+    String[] change = {row(1, 3, "DELETE", "TRUE"), row(7, 3, "INSERT", "TRUE")};
+    load(change);
+    load(deletion);
+    load(ObjectArrays.concat(deletion, change));
+    assertEquals(Map.of(7, 3), held());
+  }
+
+  /** The source has 7 too, and the other two halves are in the next file. */
+  @Test
+  @KnownBug("loads-record-is-gone-between-an-updates-halves")
+  void aHalfUnderAnIdThatTheBankLacksEndsNoOtherRecord() throws IOException {
+    load(insert(1));
+    load(before(1), after(7));
+    assertEquals(Map.of(1, 1, 7, 2), held());
   }
 
   @Test

@@ -217,7 +217,7 @@ final class LoadBook {
       LoadNote version = note.toBuilder().clearIdle().setPosition(receipt.getPosition()).build();
       notes
           .computeIfAbsent(note.getName(), _ -> new NoteVersions())
-          .add(version, ofFeed, receipt.getRows() > 0, undoableFrom);
+          .add(version, ofFeed, receipt.getRows() > 0 || note.getNeverIdle(), undoableFrom);
     }
     remember(receipt);
     while (byKey.size() > KEPT_RECEIPTS && byPosition.firstKey() < undoableFrom) {

@@ -72,7 +72,7 @@ final class NoteVersions {
       if (version.getIdle() || (undone && version.getUndone())) {
         continue;
       }
-      if (!follows.test(version.getPosition())) {
+      if (version.getNeverIdle() || !follows.test(version.getPosition())) {
         return;
       }
       mark(version.getPosition(), undone);

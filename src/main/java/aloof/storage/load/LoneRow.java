@@ -101,6 +101,11 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
             .allMatch(row -> !row.operation().isGood() || row.operation() == offer.operation());
   }
 
+  /** For a second row: whether this load has the id's deletion just before it. */
+  boolean followsDeletion() {
+    return !older.isEmpty() && older.getFirst().operation().isGood() && !older.getFirst().operation().stores();
+  }
+
   /** For a second row: whether its id is known to have been in use just before the update. */
   boolean keptItsId() {
     if (order(offer.version()) >= 0) {

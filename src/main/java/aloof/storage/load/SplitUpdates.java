@@ -1,5 +1,7 @@
 package aloof.storage.load;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Range;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -52,6 +54,9 @@ final class SplitUpdates {
 
     int replayed;
 
+    /** Those of the latter whose ids this load shows as deleted just before. */
+    int reused;
+
     long leastDeleting = Long.MAX_VALUE;
     long leastNew = Long.MAX_VALUE;
     @Nullable RecordId example;
@@ -59,11 +64,14 @@ final class SplitUpdates {
 
   private final Schema schema;
   private final IdDigest.Maker digests;
-  private final Set<Half> earlier;
+  private final Set<Half> earlier = new LinkedHashSet<>();
   private final Set<Half> noted;
 
   /** The noted ones that this load lacks. */
   private final Set<Half> elsewhere;
+
+  /** By kind, with true for first halves: any of these versions may have had a note. */
+  private final Map<Boolean, Range<Version>> dropped = new TreeMap<>();
 
   private final Set<Version> notedVersions = new HashSet<>();
   private final Map<Version, Tally> tallies = new TreeMap<>();
@@ -77,7 +85,13 @@ final class SplitUpdates {
       Offers offers, Schema schema, IdDigest.Maker digests, BankClient.Note note, IdLookup lookup) {
     this.schema = schema;
     this.digests = digests;
-    earlier = parse(note);
+    HalvesNote stored = parse(note);
+    for (var half : stored.getHalvesList()) {
+      earlier.add(new Half(Version.of(half.getVersion()), half.getFirst(), half.getId()));
+    }
+    for (var span : stored.getDroppedList()) {
+      dropped.put(span.getFirst(), Range.closed(Version.of(span.getLowest()), Version.of(span.getHighest())));
+    }
     noted = new LinkedHashSet<>(earlier);
     elsewhere = new HashSet<>(earlier);
     earlier.forEach(half -> notedVersions.add(half.version()));
@@ -136,6 +150,7 @@ final class SplitUpdates {
       }
     } else if (lone.isReplay()) {
       tally.replayed++;
+      tally.reused += lone.followsDeletion() ? 1 : 0;
     } else {
       tally.newIds++;
       tally.leastNew = Math.min(tally.leastNew, digest(lone.offer()));
@@ -148,9 +163,12 @@ final class SplitUpdates {
       return;
     }
     // The bank no longer knows whether a replayed half's id was new, but the note does.
-    int newIds = tally.newIds + (has(earlier, version, false) ? tally.replayed : 0);
-    if ((tally.newIds > 0 && has(elsewhere, version, true))
-        || (tally.deleting > 0 && has(elsewhere, version, false))
+    boolean hadNewIds = has(earlier, version, false) || isDropped(version, false);
+    int newIds = tally.newIds + (hadNewIds ? tally.replayed : tally.reused);
+    boolean lacksFirst = has(elsewhere, version, true) || (tally.first == 0 && isDropped(version, true));
+    boolean lacksSecond = has(elsewhere, version, false) || (newIds == 0 && isDropped(version, false));
+    if ((tally.newIds > 0 && lacksFirst)
+        || (tally.deleting > 0 && lacksSecond)
         || (tally.deleting > 0 && newIds > 0 && newIds < tally.first)) {
       throw new Refusal(
           "The id %s has only half of an update of version %s, and such an update may have changed an id. Load all files with rows of that version together. If a half is all that there is, make its METADATA$ISUPDATE false."
@@ -163,6 +181,11 @@ final class SplitUpdates {
     if (tally.newIds > 0) {
       noted.add(new Half(version, false, tally.leastNew));
     }
+  }
+
+  private boolean isDropped(Version version, boolean first) {
+    Range<Version> span = dropped.get(first);
+    return span != null && span.contains(version);
   }
 
   private boolean has(Set<Half> halves, Version version, boolean first) {
@@ -193,7 +216,18 @@ final class SplitUpdates {
     var note = HalvesNote.newBuilder();
     for (boolean first : List.of(true, false)) {
       List<Half> kind = noted.stream().filter(half -> half.first() == first).toList();
-      for (Half half : kind.subList(Math.max(0, kind.size() - MOST_NOTED), kind.size())) {
+      int surplus = Math.max(0, kind.size() - MOST_NOTED);
+      Stream.concat(
+              Stream.ofNullable(dropped.get(first)),
+              kind.stream().limit(surplus).map(half -> Range.singleton(half.version())))
+          .reduce(Range::span)
+          .ifPresent(
+              span ->
+                  note.addDroppedBuilder()
+                      .setFirst(first)
+                      .setLowest(span.lowerEndpoint().toMessage())
+                      .setHighest(span.upperEndpoint().toMessage()));
+      for (Half half : kind.subList(surplus, kind.size())) {
         note.addHalvesBuilder()
             .setVersion(half.version().toMessage())
             .setFirst(first)
@@ -203,15 +237,11 @@ final class SplitUpdates {
     return Optional.of(note.build().toByteString());
   }
 
-  private static Set<Half> parse(BankClient.Note note) {
-    Set<Half> halves = new LinkedHashSet<>();
+  private static HalvesNote parse(BankClient.Note note) {
     try {
-      for (var half : HalvesNote.parseFrom(note.value().orElse(ByteString.EMPTY)).getHalvesList()) {
-        halves.add(new Half(Version.of(half.getVersion()), half.getFirst(), half.getId()));
-      }
+      return HalvesNote.parseFrom(note.value().orElse(ByteString.EMPTY));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("The catalog's note of split updates is unreadable", e);
     }
-    return halves;
   }
 }

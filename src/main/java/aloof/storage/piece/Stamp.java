@@ -1,5 +1,9 @@
 package aloof.storage.piece;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.util.function.Supplier;
+import java.math.BigDecimal;
 import aloof.model.Schema;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
@@ -34,6 +38,8 @@ public record Stamp(IdDigest id, Version version, long content, int feed) {
   /** Stands for a version that is the id itself. It is past {@link Version#LIMIT}. */
   private static final long OWN_ID = Long.MAX_VALUE;
 
+  private static final Pattern NUMBER = Pattern.compile("-?\\d{1,28}");
+
   static final int BYTES = 36;
   private static final int CHECKED_BYTES = 32;
 
@@ -42,11 +48,19 @@ public record Stamp(IdDigest id, Version version, long content, int feed) {
     return new Stamp(id, new Version(OWN_ID, version.isTime() ? 1 : 0), content, feed);
   }
 
-  /** As it stands against a row of its id with this version. */
-  public Stamp against(Version offered) {
-    return version.high() == OWN_ID && version.isTime() == offered.isTime()
-        ? new Stamp(id, offered, content, feed)
-        : this;
+  /**
+   * With the version that {@link #withoutVersion} has left out. An id that is no plain number
+   * counts as the offered version.
+   *
+   * @param ownId the bank's own id, or null if the offered version is that too
+   */
+  public Stamp against(Version offered, @Nullable Supplier<String> ownId) {
+    if (version.high() != OWN_ID || version.isTime() != offered.isTime()) {
+      return this;
+    }
+    String text = ownId == null || version.isTime() ? "" : ownId.get().strip();
+    boolean number = NUMBER.matcher(text).matches();
+    return new Stamp(id, number ? Version.of(new BigDecimal(text), false) : offered, content, feed);
   }
 
   /** Of the features' names, since the same values under other names are another row. */

@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import aloof.model.RecordId;
+import aloof.model.Schema;
 import aloof.model.Attributes;
 import aloof.model.Rows;
 import aloof.proto.JudgeReply;
@@ -73,7 +75,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
           if (stamp != null) {
             stored
                 .get(row)
-                .setVersion(stamp.against(version(request, row)).version().toMessage())
+                .setVersion(stamp.version().toMessage())
                 .setContent(stamp.content());
           }
         });
@@ -119,9 +121,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       rulings = new byte[request.getKeysCount()];
     }
 
-    void hear(int row, @Nullable Stamp stored) {
+    void hear(int row, @Nullable Stamp stamp) {
       Version version = version(request, row);
-      Stamp stamp = stored == null ? null : stored.against(version);
       if (stamp != null) {
         met.add(stamp.feed());
         if (skipped.getSkippedCount() > 0 && skipped.getSkipped(stamp.version().rangeIn(ends))) {
@@ -167,6 +168,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
   private void findStamps(
       CatalogView view, JudgeRequest request, BiConsumer<Integer, @Nullable Stamp> hearing) {
     OfferedIds ids = ids(view, request, IntStream.range(0, request.getKeysCount()));
+    Supplier<Schema> schema = Suppliers.memoize(() -> BankSchemas.inForce(view.head()));
     BitSet found = new BitSet();
     for (Piece piece : ListedPiece.pieces(fetcher.stamps(view, request.getPartition()))) {
       ids.in(
@@ -174,12 +176,18 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
           (i, row) -> {
             if (!found.get(i)) {
               found.set(i);
-              hearing.accept(i, piece.tombstones() ? null : piece.stamp(row));
+              hearing.accept(i, piece.tombstones() ? null : against(piece.stamp(row), request, i, schema));
             }
           });
     }
     found.flip(0, request.getKeysCount());
     found.stream().forEach(row -> hearing.accept(row, null));
+  }
+
+  private static Stamp against(Stamp stored, JudgeRequest request, int row, Supplier<Schema> schema) {
+    Supplier<String> ownId =
+        () -> schema.get().format(request.getTextsCount() > 0 ? new RecordId(request.getTexts(row)) : RecordId.of(request.getKeys(row)));
+    return stored.against(version(request, row), request.getRules().getIdsAreVersions() ? null : ownId);
   }
 
   private static OfferedIds ids(CatalogView view, JudgeRequest request, IntStream rows) {
