@@ -10,6 +10,6 @@
 
 Dropping the `.0` in the loader lost. It would change true texts, leave the stored records apart, and change each row's checksum, so that feeds and keyed repeats would see other rows.
 
-**Test:** `CaseValuesTest` and `CasesTest`. They replace a test of the stored text, which had assumed the loader's fix.
+**Test:** `CaseValuesTest`, of the rule that the filter and the grouping share. It replaces a test of the stored text, which had assumed the loader's fix.
 
 **Cost.** The true texts `2.0` and `2` are one case. Exports keep each record's own text.

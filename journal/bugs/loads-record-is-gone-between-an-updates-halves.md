@@ -24,7 +24,7 @@ Likewise for an image from before, if its file began with another id's image fro
 
 **Cost.** A Snowflake load with updates reads its spool twice, and looks its lone halves up. That was not timed. Loads of one version that run together can be judged and sent several times.
 A file of images that is cut at both ends is refused, and so is the replay of a cut Snowflake file after later changes of its ids. An export whose filter drops the `INSERT` no longer deletes the record, unless the flag is set to false.
-The note keeps 900 entries of each kind. A query is read from one snapshot, so its lone halves delete as before.
+The note keeps 900 entries of each kind, and [the span of the rest](clients5-split-updates-keep-old-id.md). A query is read from one snapshot, so its lone halves delete as before.
 
 **No fix is possible** for a `delete` of Delta Lake whose `insert` is in another load, or for a stream without the flag. Take a commit that deletes id 1, and one that overwrites it and whose `insert` is in a second file. Their first files can be equal to the byte, and the bank is in the same state.
 The manual promises that the first kind deletes once its load is acknowledged, so the second does too. Nothing else that the loader sees differs: an export of the changes has no count of a commit's rows, and no mark of its end.
