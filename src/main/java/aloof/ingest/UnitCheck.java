@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import org.jspecify.annotations.Nullable;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses rows with a feature in other units than the bank's stored records have. A unit moves the
@@ -115,8 +115,7 @@ final class UnitCheck {
   private void refuse(List<Suspect> suspects, BiPredicate<Suspect, ValueSizes> confirmed) {
     List<Suspect> left =
         suspects.stream()
-            .filter(
-                each -> isRare(name(each), smallSample()) || hasMoved(each, smallSample()))
+            .filter(each -> isRare(name(each), smallSample()) || hasMoved(each, smallSample()))
             .toList();
     if (left.isEmpty()) {
       return;

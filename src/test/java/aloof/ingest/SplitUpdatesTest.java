@@ -1,10 +1,5 @@
 package aloof.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.collect.ObjectArrays;
-import java.util.stream.IntStream;
-import java.util.Set;
 import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +10,7 @@ import aloof.storage.replica.TestBank;
 import aloof.testing.KnownBug;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,10 +19,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two rows of an update are in different files. A row's values are its version. */
 class SplitUpdatesTest {
@@ -102,8 +102,14 @@ class SplitUpdatesTest {
   void orIsAmongMoreThanANoteHolds(boolean newIdsFirst) throws IOException {
     List<Integer> ids = IntStream.rangeClosed(1, 1000).boxed().toList();
     load(ids.stream().map(SplitUpdatesTest::insert).toArray(String[]::new));
-    String[] first = ids.stream().map(id -> "%d,1,1,%d,DELETE,TRUE".formatted(id, 1 + id)).toArray(String[]::new);
-    String[] second = ids.stream().map(id -> "%d,1,1,%d,INSERT,TRUE".formatted(-id, 1 + id)).toArray(String[]::new);
+    String[] first =
+        ids.stream()
+            .map(id -> "%d,1,1,%d,DELETE,TRUE".formatted(id, 1 + id))
+            .toArray(String[]::new);
+    String[] second =
+        ids.stream()
+            .map(id -> "%d,1,1,%d,INSERT,TRUE".formatted(-id, 1 + id))
+            .toArray(String[]::new);
     load(newIdsFirst ? second : first);
     assertRefused("together", () -> load((newIdsFirst ? first : second)[0]));
     load(ObjectArrays.concat(first, second, String.class));

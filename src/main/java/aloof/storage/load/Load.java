@@ -247,7 +247,8 @@ public final class Load implements AutoCloseable {
     premise = chosenBy;
     notes.remove(chosenBy.read().name());
     chosenBy.next().ifPresent(value -> note(chosenBy.read().name(), value));
-    notes.computeIfPresent(chosenBy.read().name(), (_, note) -> note.toBuilder().setNeverIdle(true).build());
+    notes.computeIfPresent(
+        chosenBy.read().name(), (_, note) -> note.toBuilder().setNeverIdle(true).build());
   }
 
   /** Has the commit refused if it would strip any of this from a stored record. */

@@ -103,7 +103,9 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
 
   /** For a second row: whether this load has the id's deletion just before it. */
   boolean followsDeletion() {
-    return !older.isEmpty() && older.getFirst().operation().isGood() && !older.getFirst().operation().stores();
+    return !older.isEmpty()
+        && older.getFirst().operation().isGood()
+        && !older.getFirst().operation().stores();
   }
 
   /** For a second row: whether its id is known to have been in use just before the update. */

@@ -1,7 +1,5 @@
 package aloof.storage.load;
 
-import java.util.stream.Stream;
-import com.google.common.collect.Range;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -9,6 +7,7 @@ import aloof.proto.HalvesNote;
 import aloof.storage.piece.IdDigest;
 import aloof.storage.piece.Operation;
 import aloof.storage.piece.Version;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.BitSet;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,9 @@ final class SplitUpdates {
       earlier.add(new Half(Version.of(half.getVersion()), half.getFirst(), half.getId()));
     }
     for (var span : stored.getDroppedList()) {
-      dropped.put(span.getFirst(), Range.closed(Version.of(span.getLowest()), Version.of(span.getHighest())));
+      dropped.put(
+          span.getFirst(),
+          Range.closed(Version.of(span.getLowest()), Version.of(span.getHighest())));
     }
     noted = new LinkedHashSet<>(earlier);
     elsewhere = new HashSet<>(earlier);
@@ -165,8 +167,10 @@ final class SplitUpdates {
     // The bank no longer knows whether a replayed half's id was new, but the note does.
     boolean hadNewIds = has(earlier, version, false) || isDropped(version, false);
     int newIds = tally.newIds + (hadNewIds ? tally.replayed : tally.reused);
-    boolean lacksFirst = has(elsewhere, version, true) || (tally.first == 0 && isDropped(version, true));
-    boolean lacksSecond = has(elsewhere, version, false) || (newIds == 0 && isDropped(version, false));
+    boolean lacksFirst =
+        has(elsewhere, version, true) || (tally.first == 0 && isDropped(version, true));
+    boolean lacksSecond =
+        has(elsewhere, version, false) || (newIds == 0 && isDropped(version, false));
     if ((tally.newIds > 0 && lacksFirst)
         || (tally.deleting > 0 && lacksSecond)
         || (tally.deleting > 0 && newIds > 0 && newIds < tally.first)) {

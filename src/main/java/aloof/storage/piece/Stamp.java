@@ -1,14 +1,14 @@
 package aloof.storage.piece;
 
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import java.util.function.Supplier;
-import java.math.BigDecimal;
 import aloof.model.Schema;
 import com.google.common.hash.Hashing;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a versioned load last took for one id. Other loads and expiries leave stamps alone, so a

@@ -1,9 +1,9 @@
 package aloof.storage.replica;
 
-import aloof.model.RecordId;
-import aloof.model.Schema;
 import aloof.model.Attributes;
+import aloof.model.RecordId;
 import aloof.model.Rows;
+import aloof.model.Schema;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
 import aloof.proto.StoredId;
@@ -73,10 +73,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
         request,
         (row, stamp) -> {
           if (stamp != null) {
-            stored
-                .get(row)
-                .setVersion(stamp.version().toMessage())
-                .setContent(stamp.content());
+            stored.get(row).setVersion(stamp.version().toMessage()).setContent(stamp.content());
           }
         });
     List<String> asked = request.getLookup().getAttributesList();
@@ -176,7 +173,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
           (i, row) -> {
             if (!found.get(i)) {
               found.set(i);
-              hearing.accept(i, piece.tombstones() ? null : against(piece.stamp(row), request, i, schema));
+              hearing.accept(
+                  i, piece.tombstones() ? null : against(piece.stamp(row), request, i, schema));
             }
           });
     }
@@ -184,10 +182,18 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     found.stream().forEach(row -> hearing.accept(row, null));
   }
 
-  private static Stamp against(Stamp stored, JudgeRequest request, int row, Supplier<Schema> schema) {
+  private static Stamp against(
+      Stamp stored, JudgeRequest request, int row, Supplier<Schema> schema) {
     Supplier<String> ownId =
-        () -> schema.get().format(request.getTextsCount() > 0 ? new RecordId(request.getTexts(row)) : RecordId.of(request.getKeys(row)));
-    return stored.against(version(request, row), request.getRules().getIdsAreVersions() ? null : ownId);
+        () ->
+            schema
+                .get()
+                .format(
+                    request.getTextsCount() > 0
+                        ? new RecordId(request.getTexts(row))
+                        : RecordId.of(request.getKeys(row)));
+    return stored.against(
+        version(request, row), request.getRules().getIdsAreVersions() ? null : ownId);
   }
 
   private static OfferedIds ids(CatalogView view, JudgeRequest request, IntStream rows) {

@@ -1,6 +1,5 @@
 package aloof.server.setup;
 
-import java.nio.file.NoSuchFileException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +15,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -165,11 +165,11 @@ class UpgradeTest {
     return JsonMapper.shared().readTree(root.resolve("expected").resolve(name));
   }
 
-  /** Asks every gateway what the old release was asked. */
   /** Those of format 2, in which a block of another piece would pass. */
   private List<Path> unsealedPieces() throws IOException {
     List<Path> found = new ArrayList<>();
-    try (var files = Files.newDirectoryStream(cluster.dataDir("bank-01-node-01").resolve("pieces"), "*.piece")) {
+    try (var files =
+        Files.newDirectoryStream(cluster.dataDir("bank-01-node-01").resolve("pieces"), "*.piece")) {
       for (Path file : files) {
         try {
           if (Files.readAllBytes(file)[4] == 2) {
@@ -183,6 +183,7 @@ class UpgradeTest {
     return found;
   }
 
+  /** Asks every gateway what the old release was asked. */
   private void checkAnswers() throws IOException {
     for (String line : Files.readAllLines(root.resolve("expected/answers.jsonl"))) {
       JsonNode old = JsonMapper.shared().readTree(line);
