@@ -14,7 +14,7 @@ Models had read these in the code or seen them once, or had called these tests w
 | An anchor keeps an erased record | [Fixed earlier](bugs/anchor-keeps-erased-values.md) |
 | No forecast for a small top | [No safe fix](bugs/solve-small-top-has-no-forecast.md): a bolder one gives up runs that fit |
 | With 64 runs at once, the coordinators "don't lead" | Open. Seen once on an overloaded machine, and not tried again |
-| Other orders of messages may stall a run after a failover | Open, and not shown. By reading, it takes a second late confirmation, during the check that makes up for the first |
+| Other orders of messages may stall a run after a failover | Open, and not shown in about 1,000 further seeds. By reading, a shard must start anew during the check that makes up for a late confirmation, and the old leader's confirmation must then reach it too. A bank that went on asking until its next pass would close that, and was not tried |
 | A floor that is far too low has each night refused | Disproved for one node of 256 MB, with 600,000 records of 4 features and 400,000 of 16, whose scores had grown 64 times: `LowFloorTest` |
 | An index on the heap is not counted | Open, and not shown. Counting it would refuse runs that now fit, unless a build could wait for room |
 | A million candidates fill a small heap | Open, and not tried again. A node counts them and refuses the run, but its count errs low. The coordinator has no limit. The manual gives the size |
@@ -53,9 +53,9 @@ Models had read these in the code or seen them once, or had called these tests w
 | A run that is out of time may disclose most of its records | Stricter: `ForecastTest` allows a quarter of the cap, and about a tenth leaves. Its data stays at 72,000, since a small run ends before its pace is known |
 | No test has a low floor on a small heap | Added: `LowFloorTest` |
 | No test has a full page of vouchers | Added, and [fixed](bugs/solve-page-of-vouchers-has-no-bound.md) |
-| Nothing requires that the newer checks ran | Open. The simulation's six each ran at least 15 times in seeds 40 to 69. Requiring them, and the history check's three, needs a run of those suites |
-| Planted guards are caught by chance | Open. The journal names a directed test for each of the five, so a real loss of one doesn't depend on the deal. `MissingGuardsTest` can still fail by chance |
-| Most planted bugs and the small cells are only compiled | Open. Each needs up to hundreds of seeds, and CI has no room |
+| Nothing requires that the newer checks ran | [Now required](loose-tests.md) |
+| Planted guards are caught by chance | [Each has a scene](loose-tests.md#scenes-in-place-of-luck) |
+| Most planted bugs and the small cells are only compiled | Six more have a scene. The rest need up to hundreds of seeds each |
 | A cold rerun of a warm night is not tested at its cap | No safe fix. `--cold` uses no proofs, so it needs records that the night didn't |
 | `BacktestTest` compacts before its night | Open, and not tried. Holders tidy their proofs each in its own time, so their files can't be compared under a bundle |
 | By default one late row fetches the whole table | Fixed in 0.5.0 by [settled ranges](settled-ranges.md): only the late row's range travels. A text feature without `--decimal` still has all rows read |
