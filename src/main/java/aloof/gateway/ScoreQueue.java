@@ -6,6 +6,8 @@ import aloof.proto.RunRecord;
 import aloof.proto.ScoreRequest;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -36,6 +39,9 @@ final class ScoreQueue {
 
   static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
+  /** Thousands of answers, where the default policy allows 100 scores a day. */
+  private static final int ANSWERS_BYTES = 4 << 20;
+
   /** A request, and its run once that has ended. */
   record Asked(ScoreRequest request, CompletableFuture<RunRecord> answer) {
     /** What the requests of one batch have in common. */
@@ -54,6 +60,14 @@ final class ScoreQueue {
   private final List<Asked> waiting = new ArrayList<>();
   private int running;
 
+  /** A caller repeats its request if the answer is lost, which must not disclose anew. */
+  private final Cache<String, RunRecord> answered =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(ANSWERS_BYTES)
+          .weigher((String _, RunRecord run) -> 256 + run.getSerializedSize())
+          .build();
+
   /**
    * The scorer blocks until it has answered each request of a batch, or throws for all that are
    * left. {@code night} says whether a run for a list is under way.
@@ -66,8 +80,7 @@ final class ScoreQueue {
   }
 
   /**
-   * Blocks until the request is answered, or throws {@link Busy}. A repeat waits for the same
-   * answer.
+   * Blocks until the request is answered, or throws {@link Busy}. A repeat gets the same answer.
    */
   RunRecord await(ScoreRequest request) {
     Asked asked = add(request);
@@ -79,6 +92,10 @@ final class ScoreQueue {
   }
 
   private synchronized Asked add(ScoreRequest request) {
+    RunRecord earlier = answered.getIfPresent(request.getKey());
+    if (earlier != null) {
+      return new Asked(request, CompletableFuture.completedFuture(earlier));
+    }
     Asked asked = byKey.get(request.getKey());
     if (asked == null) {
       int records = waiting.stream().mapToInt(other -> other.request.getIdsCount()).sum();
@@ -153,7 +170,12 @@ final class ScoreQueue {
     } finally {
       synchronized (this) {
         running--;
-        batch.forEach(asked -> byKey.remove(asked.request.getKey()));
+        for (Asked asked : batch) {
+          byKey.remove(asked.request.getKey());
+          if (asked.answer.state() == Future.State.SUCCESS) {
+            answered.put(asked.request.getKey(), asked.answer.resultNow());
+          }
+        }
       }
       changed.fire();
     }

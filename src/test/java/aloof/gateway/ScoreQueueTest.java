@@ -61,6 +61,14 @@ class ScoreQueueTest {
   }
 
   @Test
+  void aRepeatAfterALostAnswerGetsThatAnswer() {
+    RunRecord first = gateway.join(ask("a", 1, 1));
+    sim.runFor(Duration.ofSeconds(9));
+    assertEquals(first, gateway.join(ask("a", 1, 1)));
+    assertEquals(List.of(1), batches);
+  }
+
+  @Test
   void quickBatchesAreFewerAndLargerAtNight() {
     aBatch = Duration.ofMillis(10);
     IntStream.range(0, 3).forEach(n -> ask("day " + n, 1, 1).resultNow());

@@ -265,7 +265,10 @@ public final class ReviewApi {
     Optional<Schema> schema =
         reviews.retired(list) ? Optional.empty() : Optional.of(reviews.schema(list));
     // A blank cell would pass for an empty value.
-    Map<RecordId, Details> stored = schema.isEmpty() ? Map.of() : reviews.requireDetails(list);
+    Map<RecordId, Details> stored =
+        schema.isEmpty()
+            ? Map.of()
+            : reviews.withValues(list, filter.passing(list, reviews), reviews.requireDetails(list));
     List<String> features = schema.map(Schema::names).orElse(List.of());
     Found found = reviews.explained(list, EXPORT_PATIENCE);
     Function<Line, Row> whole =

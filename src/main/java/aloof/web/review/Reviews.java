@@ -286,6 +286,29 @@ public final class Reviews {
     return records.fetch(list.snapshot(), List.of(id), List.of());
   }
 
+  /**
+   * Adds the values of the first own records of these lines. Only those of the whole list's first
+   * are kept, and a filter may have chosen others.
+   */
+  Map<RecordId, Details> withValues(Compared list, List<Line> lines, Map<RecordId, Details> kept) {
+    List<RecordId> lacking =
+        lines.stream()
+            .map(Line::entry)
+            .filter(this::own)
+            .limit(Explanations.PER_LIST)
+            .map(Entry::id)
+            .filter(
+                id ->
+                    Optional.ofNullable(kept.get(id)).filter(it -> it.values() == null).isPresent())
+            .toList();
+    if (lacking.isEmpty()) {
+      return kept;
+    }
+    Map<RecordId, Details> all = new HashMap<>(kept);
+    all.putAll(records.fetch(list.snapshot(), lacking, schema(list).names()));
+    return all;
+  }
+
   Found lookUp(Compared list, RecordId id) {
     return explanations.lookUp(list.run().getQuestion(), id);
   }

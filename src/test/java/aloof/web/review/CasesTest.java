@@ -391,6 +391,24 @@ class CasesTest {
     }
   }
 
+  @Test
+  @Order(6)
+  void aFilteredExportHasTheValuesOfALongListsLastRecord(@TempDir Path folder) {
+    try (TestCluster plain = TestCluster.start(folder, 1, 1, "--features", 1)) {
+      Http admin = Http.admin(plain, "bank-01");
+      // The gaps grow with the id, so the low ids come last.
+      var rows = new StringBuilder("id,f0\n");
+      IntStream.range(0, 2010).forEach(id -> rows.append(id + "," + id * id + "\n"));
+      admin.send("POST", "/v1/loads", rows.toString()).ok();
+      plain.run("policy", "--bank", "bank-01", "--agree", "top=1,neighbors=1,per-bank=2010").ok();
+      plain.run("run", "--top", 1, "--neighbors", 1, "--per-bank", 2010).ok();
+      admin.send("PUT", "/v1/verdicts?id=2", Map.of("verdict", "fraud")).ok();
+      JsonNode row = admin.get(LIST + "/export?format=json&verdict=fraud").ok().at("/rows/0");
+      assertTrue(row.path("bankRank").asInt() > Explanations.PER_LIST);
+      assertEquals(4, row.path("values").path("f0").asInt());
+    }
+  }
+
   private static boolean servesTheList(Http http) {
     try {
       return http.get(LIST).status() == 200;
