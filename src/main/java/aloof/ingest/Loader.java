@@ -27,6 +27,7 @@ import aloof.synthetic.Slice;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
@@ -47,8 +48,11 @@ import org.jspecify.annotations.Nullable;
 public final class Loader {
   private static final String PROFILE_NOTE = "profile/1";
 
-  /** Whether the bank was last known to hold records with event times. */
+  /** Left by each load with event times. Before 0.6.0 it could also say that there were none. */
   private static final String TIMES_NOTE = "times/1";
+
+  /** The position of the last change before a count that found no record with an event time. */
+  private static final String UNTIMED_NOTE = "untimed/1";
 
   private static final ByteString TIMED = ByteString.copyFromUtf8("some");
   private static final ByteString UNTIMED = ByteString.copyFromUtf8("none");
@@ -575,9 +579,15 @@ public final class Loader {
 
   /** The note spares a bank without times a count of all its records at each load. */
   private boolean knownToLackTimes() {
-    BankClient.Note known = bank.readNote(TIMES_NOTE);
+    BankClient.Note times = bank.readNote(TIMES_NOTE);
+    Optional<Long> countedAt =
+        bank.note(UNTIMED_NOTE)
+            .map(value -> Longs.fromByteArray(value.toByteArray()))
+            .or(() -> times.value().filter(UNTIMED::equals).map(_ -> times.version()));
     // An undo may have brought records with times back.
-    return known.value().equals(Optional.of(UNTIMED)) && bank.undosAfter(known.version()).isEmpty();
+    return countedAt
+        .filter(at -> times.version() <= at && bank.undosAfter(at).isEmpty())
+        .isPresent();
   }
 
   private boolean hasTimes(LoadOptions options, BiConsumer<String, ByteString> notes) {
@@ -585,8 +595,11 @@ public final class Loader {
       return false;
     }
     try {
+      long last = bank.loads(1).stream().mapToLong(LoadReceipt::getPosition).sum();
       boolean timed = bank.records(OptionalLong.empty()).countBefore(Long.MAX_VALUE) > 0;
-      notes.accept(TIMES_NOTE, timed ? TIMED : UNTIMED);
+      if (!timed) {
+        notes.accept(UNTIMED_NOTE, ByteString.copyFrom(Longs.toByteArray(last)));
+      }
       return timed;
     } catch (Unavailable e) {
       if (options.strict()) {

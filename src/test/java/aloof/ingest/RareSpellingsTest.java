@@ -40,7 +40,13 @@ class RareSpellingsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2026-07-01T24:00:01", "2026-07-01T12.5Z", "20260701T1230.5Z", "20260701T123Z"})
+  @CsvSource({
+    "2026-07-01T24:00:01",
+    "2026-07-01T12.5Z",
+    "2026-07-01T12.50Z",
+    "20260701T1230.5Z",
+    "20260701T123Z"
+  })
   void butNotAPartOfAnHourOrAMinute(String cell) {
     assertThrows(BadCell.class, () -> TIMES.millis(cell));
   }

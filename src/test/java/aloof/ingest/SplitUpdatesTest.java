@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SplitUpdatesTest {
   @TempDir Path dir;
   private TestBank bank = new TestBank(Scanned.AB);
+  private LoadKeys keys = LoadKeys.random();
   private final List<String> notes = new ArrayList<>();
 
   private static String row(int id, int version, String action, String isUpdate) {
@@ -52,7 +53,7 @@ class SplitUpdatesTest {
 
   private void load(String... rows) throws IOException {
     String csv = "id,a,b,v,METADATA$ACTION,METADATA$ISUPDATE\n" + String.join("\n", rows);
-    new Loader(bank.client(), LoadKeys.random(), notes::add)
+    new Loader(bank.client(), keys, notes::add)
         .files(
             new InputFiles(List.of(Files.writeString(dir.resolve("in.csv"), csv))),
             dir,
@@ -135,6 +136,24 @@ class SplitUpdatesTest {
     load(deletion);
     load(ObjectArrays.concat(deletion, change));
     assertEquals(Map.of(7, 3), held());
+  }
+
+  @Test
+  void aChangeToAnIdThatWasDeletedByHandIsRefusedUntilItIsMadePlain() throws IOException {
+    load(insert(1), insert(7));
+    bank.delete(7);
+    assertRefused("ISUPDATE false", () -> load(before(1), after(7)));
+    load(row(1, 2, "DELETE", "FALSE"), after(7));
+    assertEquals(Map.of(7, 2), held());
+  }
+
+  @Test
+  void aDeletionIsNoRepeatOfAHalf() throws IOException {
+    load(insert(1));
+    keys = LoadKeys.given("day");
+    load(before(1));
+    load(before(1));
+    assertRefused("other rows", () -> load(row(1, 2, "DELETE", "FALSE")));
   }
 
   /** The source has 7 too, and the other two halves are in the next file. */

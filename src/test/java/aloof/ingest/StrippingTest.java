@@ -1,6 +1,7 @@
 package aloof.ingest;
 
 import static aloof.ingest.Scanned.assertRefused;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ingest.table.Listener;
@@ -64,6 +65,15 @@ class StrippingTest {
     LoadReceipt deletion = load("id\n1\n", LoadOptions.DELETE);
     load("id,a,b,card\n3,2,2,5\n", UNTIMED);
     bank.client().undo(deletion.getKey());
+    assertRefused("--time-column", () -> load("id,a,b,card\n1,2,2,5\n", UNTIMED));
+  }
+
+  @Test
+  void orThatWasLoadedJustAfterAnotherLoadHadFoundNone() throws IOException {
+    load("id\n1\n", LoadOptions.DELETE);
+    bank.beforeNextCommit(
+        () -> assertDoesNotThrow(() -> load("id,a,b,card,at\n1,1,1,5,2024-01-01\n", TIMED)));
+    load("id,a,b,card\n3,2,2,5\n", UNTIMED);
     assertRefused("--time-column", () -> load("id,a,b,card\n1,2,2,5\n", UNTIMED));
   }
 

@@ -67,6 +67,12 @@ public final class TimeText {
       Matcher iso = SHORT_ISO.matcher(text);
       return iso.matches() ? parse(inFull(iso)) : LocalDate.parse(text, DATE);
     }
+    if (parts.group("second") == null
+        && text.startsWith(".", parts.end("hour"))
+        && text.regionMatches(true, parts.start("hour") - 1, "T", 0, 1)) {
+      throw new BadCell(
+          "has minutes after its point, or a part of an hour as in ISO 8601; give --time-format");
+    }
     String fraction = parts.group("fraction");
     int hour = hour(Integer.parseInt(parts.group("hour")), parts.group("half"));
     LocalTime time =

@@ -108,12 +108,24 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
         && !older.getFirst().operation().stores();
   }
 
+  private boolean followsOwnRow() {
+    return !older.isEmpty() && order(older.getFirst().version()) < 0;
+  }
+
+  /**
+   * For a second row that {@link #keptItsId}: whether the record was deleted by hand or has
+   * expired. The source may have deleted it too, and given its id to another.
+   */
+  boolean lostItsRecord() {
+    return order(offer.version()) < 0 && !followsOwnRow() && !stored.getRecord();
+  }
+
   /** For a second row: whether its id is known to have been in use just before the update. */
   boolean keptItsId() {
     if (order(offer.version()) >= 0) {
       return isPaired();
     }
-    return (!older.isEmpty() && order(older.getFirst().version()) < 0)
+    return followsOwnRow()
         ? older.getFirst().operation().stores()
         : stored.getRecord() || stored.getContent() > 0;
   }

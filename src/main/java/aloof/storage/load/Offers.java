@@ -46,6 +46,7 @@ final class Offers implements AutoCloseable {
   private final Hasher hasher = Hashing.sha256().newHasher();
   private final Supplier<String> digest = Suppliers.memoize(() -> hasher.hash().toString());
   private long count;
+  private long firstHalves;
   private boolean timeVersions;
   private boolean anyUnreadable;
   private boolean anyHalves;
@@ -78,6 +79,9 @@ final class Offers implements AutoCloseable {
           throw new Refusal("Some of the load's versions are times, and others are numbers.");
         }
         timeVersions = versions[row].isTime();
+      }
+      if (operation == Operation.FIRST_HALF) {
+        firstHalves = 31 * firstHalves + count;
       }
       anyHalves |= operation != operation.inWholeSource();
       add(batch, row, versions[row]);
@@ -115,6 +119,11 @@ final class Offers implements AutoCloseable {
     int part =
         (int) Math.unsignedMultiplyHigh(digests.of(key, text).head() ^ Long.MIN_VALUE, bucketsEach);
     spool.add(IdKeys.partition(key, partitions) * bucketsEach + part, entry.flip());
+  }
+
+  /** A hash of which rows are first halves, or 0. The digest takes those for deletions. */
+  long firstHalves() {
+    return firstHalves;
   }
 
   private boolean readValues(Batch batch, int row) {

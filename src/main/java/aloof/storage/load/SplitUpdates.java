@@ -57,6 +57,9 @@ final class SplitUpdates {
     /** Those of the latter whose ids this load shows as deleted just before. */
     int reused;
 
+    /** Whether a second half's id is new if its source has deleted what the bank has. */
+    boolean inDoubt;
+
     long leastDeleting = Long.MAX_VALUE;
     long leastNew = Long.MAX_VALUE;
     @Nullable RecordId example;
@@ -125,6 +128,8 @@ final class SplitUpdates {
             lookup)) {
       if (lone.first() ? !lone.isPaired() : !lone.keptItsId()) {
         count(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
+      } else if (!lone.first() && lone.lostItsRecord()) {
+        tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()).inDoubt = true;
       }
       if (lone.first() && lone.wouldDelete()) {
         ending.add(lone.offer());
@@ -173,7 +178,7 @@ final class SplitUpdates {
         has(elsewhere, version, false) || (newIds == 0 && isDropped(version, false));
     if ((tally.newIds > 0 && lacksFirst)
         || (tally.deleting > 0 && lacksSecond)
-        || (tally.deleting > 0 && newIds > 0 && newIds < tally.first)) {
+        || (tally.deleting > 0 && (newIds > 0 || tally.inDoubt) && newIds < tally.first)) {
       throw new Refusal(
           "The id %s has only half of an update of version %s, and such an update may have changed an id. Load all files with rows of that version together. If a half is all that there is, make its METADATA$ISUPDATE false."
               .formatted(schema.formatMasked(tally.example), version));

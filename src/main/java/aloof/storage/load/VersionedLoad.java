@@ -188,13 +188,12 @@ public final class VersionedLoad implements AutoCloseable {
     return new IdLookup(rules, List.of(), state, peers, scheduler);
   }
 
-  /** The same rows in another scope are other rows, which earlier releases overlooked. */
+  /** Earlier releases overlooked the scope, and took the first half of an update for a deletion. */
   private String digest(Load load) {
-    boolean unscoped =
-        rules.getScope().isEmpty() || load.committed().filter(Grounds::isBeforeSixth).isPresent();
-    return unscoped
+    String more = rules.getScope() + (offers.firstHalves() == 0 ? "" : "#" + offers.firstHalves());
+    return more.isEmpty() || load.committed().filter(Grounds::isBeforeSixth).isPresent()
         ? offers.digest()
-        : Hashing.sha256().hashUnencodedChars(offers.digest() + rules.getScope()).toString();
+        : Hashing.sha256().hashUnencodedChars(offers.digest() + more).toString();
   }
 
   /**
