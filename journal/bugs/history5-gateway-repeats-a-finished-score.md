@@ -8,6 +8,6 @@
 
 **Fix** It keeps the last 4 MiB of answers by their keys, without the ids.
 
-**Test** `ScoreQueueTest.aRepeatAfterALostAnswerGetsThatAnswer`.
+**Test** `ScoreQueueTest.aRepeatAfterALostAnswerGetsThatAnswer`, which fails without the fix.
 
 **What stays** A new leader doesn't have them, so that score counts again, as privacy.md says. By reading, a call whose first copy arrives after its caller has given up is still scored, once.
