@@ -24,6 +24,9 @@ A model had read the tests of 0.5.0 and listed 25 weaknesses. Other models took 
 | T19 | Conflicts and refusals for too few older records always passed | Mended. A conflict needs a possible change of the same ids, an expiry or an ended undo. `RefusalRules` counts the older records that no expiry can have removed. `CheckerTest` shows both, but no real history has had such a refusal yet |
 | T20 | Scores could fail for good after a failover | Mended. Every third seed ends with a score and an explanation that must be answered. "No longer waits" needs a running copy of that very bank |
 | T21 | Most planted bugs were only compiled | Partly. Six more now have a scene, both missing syncs among them. The rest, the small cells and the two switches of `SimRaft` still run only by hand or in directed tests |
+| T22 | `BacktestTest` compacts before its night | Stays. Holders tidy a file under one version, each in its own time, so their bytes may rightly differ under a bundle. By reading, a backtest can't reach them: `BankNode` gives it a store in memory |
+| T23 | One late row could fetch the whole table | Mended. `SettledRangeCases.byDefaultALateRowIsFoundWithoutFetchingTheTable` has the old table and the old 25th, on PostgreSQL and MariaDB. A source that can't be summed is still fetched whole |
+| T25 | Nothing showed that damaged stamps revive no record | Mended in one process: `OtherDatabaseTest.damagedStampsReviveNoRecord` |
 
 ## Scenes in place of luck
 

@@ -1,6 +1,6 @@
 # A stamp without its version outranked later changes
 
-**Found by** the fifth tester of clients, a model, twice: also as `clients5-id-stamp-hides-feed-updates`. No release had it.
+**Found by** the fifth tester of clients, a model, twice: also as `clients5-id-stamp-hides-feed-updates`. The fifth tester of the operator's tools found it too. No release had it.
 
 **Showed as** updates, deletions and changes of id that were passed over for good, once a source had moved from its id to another column of versions.
 
