@@ -23,7 +23,7 @@ A model had read the tests of 0.5.0 and listed 25 weaknesses. Other models took 
 | T18 | Any loss excused a missing own list | Mended: only a loss since the run began |
 | T19 | Conflicts and refusals for too few older records always passed | Mended. A conflict needs a possible change of the same ids, an expiry or an ended undo. `RefusalRules` counts the older records that no expiry can have removed. `CheckerTest` shows both, but no real history has had such a refusal yet |
 | T20 | Scores could fail for good after a failover | Mended. Every third seed ends with a score and an explanation that must be answered. "No longer waits" needs a running copy of that very bank |
-| T21 | Most planted bugs were only compiled | Partly. Six more now have a scene, both missing syncs among them. The rest, the small cells and the two switches of `SimRaft` still run only by hand or in directed tests |
+| T21 | Most planted bugs were only compiled | Partly. Six more now have a scene, both missing syncs among them. The small cells passed 150 seeds by hand. The other bugs, most of the cap's among them, are still only compiled, and the two switches of `SimRaft` are on only in directed tests |
 | T22 | `BacktestTest` compacts before its night | Stays. Holders tidy a file under one version, each in its own time, so their bytes may rightly differ under a bundle. By reading, a backtest can't reach them: `BankNode` gives it a store in memory |
 | T23 | One late row could fetch the whole table | Mended. `SettledRangeCases.byDefaultALateRowIsFoundWithoutFetchingTheTable` has the old table and the old 25th, on PostgreSQL and MariaDB. A source that can't be summed is still fetched whole |
 | T25 | Nothing showed that damaged stamps revive no record | Mended in one process: `OtherDatabaseTest.damagedStampsReviveNoRecord` |
@@ -48,5 +48,7 @@ With the narrower rules, 150 plain seeds ran in order. From 150 to 1,165 we then
 | 94 | A write with an etag met a conflict, though its ids had not changed | A feed had passed over rows since, and the bank keeps no trace of which |
 | 346, 358 and five more with schemas | An explanation in the calm was refused, since records didn't fit | The bank had missed a change of schema. Only these two were run again |
 | 836 with schemas | A bank declined a schema that it had once had | It had left, returned and then lost its catalog, so it asks its auditors again. The message's "took effect while it was no member" is not exact there |
+
+The final rules then passed all of CI's seeds: 640 plain, 40 with schemas, 40 of the runbooks, 6 of restores, 200 with small waves and 100 with small windows. So did 240 fresh plain ones from 5,000, and 150 with small cells.
 
 A bank's "has not agreed" now needs a schema that took effect while it was out, or such a return and loss, and no consent of its auditors that still stands.
