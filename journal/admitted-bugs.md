@@ -38,7 +38,7 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | A late upload revives an erased record | [Fixed](bugs/chase-late-upload-revives-erased-record.md) for an upload that is under a day late |
 | A second header that is a valid row, or totals under an id such as `Q1`, load as a record | [No safe fix](leads-of-loads.md): they are a record's very bytes |
 | An insert at the version of its id's deletion is passed over | [No safe fix](bugs/feeds-replay-revives-at-equal-version.md) |
-| An id that changes under the row's own `updated_at` leaves the old record | Open. The argument against a fix [fails](#the-arguments-read-again) |
+| An id that changes under the row's own `updated_at` leaves the old record | [Fixed](bugs/feeds-changed-id-leaves-old-record.md) by a refusal, if an earlier load stored the record. No safe fix if its last version is in the same load |
 | A file that ends between an update's images deletes the record | [Fixed](bugs/chase-file-cut-between-images-deletes-record.md). [No safe fix](bugs/loads-record-is-gone-between-an-updates-halves.md) for halves that aren't marked |
 | `--completes` can't see a replica's lag, a proxy's filter or another driver's hidden rows | [No safe fix](leads-of-loads.md) but `--expect-rows`. What it can see refuses the day |
 | A foreign table that is refilled can load in part | [Open](known-sources.md#hidden-rows), and not shown. It draws a note, and completes no day |
@@ -65,7 +65,7 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | An index on the heap is not counted, and a million candidates end a small node | [Open](leads-of-the-core.md) |
 | A floor that is far too low has each night refused | [Disproved](leads-of-the-core.md) by `LowFloorTest` |
 | A failover leaves bytes uncounted | [No safe fix](bytes-at-least.md). The run says so |
-| Without the spare night, a late night leaves the next only the rest of a cap. So do the reruns before an upgrade from 0.4.0 | [Meant](leads-about-nights.md): the bank's limit comes before a list |
+| Without the spare night, a late night leaves the next only the rest of a cap. So do the reruns before an upgrade from 0.4.0 | [No safe fix](bugs/nights-late-make-up-shares-the-cap.md) for the first: the bank's limit comes before a list. The second is [fixed](bugs/nights-old-reruns-cost-the-first-night.md) |
 | A record that is loaded after its night is in no later day's window | Meant. `--wait-until` waits for it, and the list names a late feed |
 | One member of a tight group in 10,000 leaves for nothing, and a full region offers more than it must | [Open](dropping-candidates.md#members-that-miss-their-nominee). Both stay within the cap |
 | Groups that go first late leave members without a proof | [Open](floors-and-wide-groups.md), and seen only under a change that was taken back |
@@ -89,9 +89,9 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | The log can name a record that never left | Meant: it is written first, so that it misses none |
 | After an erasure, digests and stamps confirm a guess, and centers outlast their records | [Meant](erasure-in-place.md#what-is-left): repeats and replays need them. [An id](bugs/chase-stamp-keeps-erased-id.md) and [a record's values](bugs/anchor-keeps-erased-values.md) that stayed whole are fixed |
 | **The pages** | |
-| A float64 that fits a float32 is shown rounded | [Open](bugs/pages-digits-are-guessed.md) |
+| A float64 that fits a float32 is shown rounded | [Fixed](bugs/pages-digits-are-guessed.md) |
 | A word that is typed outside a field acts once | [Open](bugs/pages-word-outside-the-note-acts.md) |
-| After a restart without the link, confirmed loads show as not confirmed | [Open](bugs/pages-restart-forgets-confirmations.md) |
+| After a restart without the link, confirmed loads show as not confirmed | [Fixed](bugs/pages-restart-forgets-confirmations.md), but for a load in the second before a crash |
 | Typing through an input method while keys wait may go astray | Open, and not tried |
 | Only the newest 100,000 replaced verdicts are kept, and a bank stops at 200,000 verdicts | Meant: they are in the gateways' memory |
 
@@ -112,10 +112,11 @@ The second reader tried to refute each argument that a limit has no safe fix. Al
 | Uncounted bytes | Followers report their counts | Holds. It narrows the gap, and both ends can still die before they count |
 | The seal against a dishonest coordinator | Remember each bank's authority from its first run | Holds. The coordinator carries that run too, and the way out of a stolen authority is to replace it |
 | The seal and a revoked gateway | Pass each bank's signed revocations on to the others | Holds. They would travel through the coordinator that the thief controls. It would help only if the revocation came first |
-| An id that changes under `updated_at` | Such a load has a lone image from before at the stored version, and a lone image from after under a new id, at a version without an image from before | **Refuted.** A sound file looks so only if it is cut at both ends, and such files are refused elsewhere |
+| An id that changes under `updated_at` | Such a load has a lone image from before at the stored version, and a lone image from after under a new id, at a version without an image from before | **Refuted.** A sound file looks so only if it is cut at both ends, and such files are refused elsewhere. It is now refused |
 | An insert at its deletion's version | Refuse one whose values differ from the deleted row's | Holds. An update and its deletion may share a version and come in either order |
 | Totals, second headers, a cut between frames or rows, a few card numbers, hidden rows, half an old feed, unmarked halves | Look for any byte that differs from a sound source's | Hold. None does |
 | A Hive transaction that reads as a date | Refuse all such names | Holds as a trade. It takes ten million writes to one table, while folders that are named by dates are common |
-| A dropped record's export has its old score beside its new values | Give the earlier list's values, or none | **Doesn't hold as an impossibility.** Values already go with their snapshot elsewhere |
+| A dropped record's export has its old score beside its new values | Give the earlier list's values, or none | **Doesn't hold as an impossibility.** The old score [now has its own column](bugs/export-gives-old-score-to-new-values.md) |
+| A late night without the spare leaves the next the rest of a cap | Let the next borrow from the one after | Holds. That is the spare night, which the bank's auditors have not agreed to |
 | A cold rerun needs records that the warm night didn't | | Holds. That is what `--cold` asks for |
 | A late row fetches the whole table | Sum the rows by ranges in the database | **Refuted:** 0.5.0 [does so](settled-ranges.md) |

@@ -32,7 +32,7 @@ No test file was deleted, and no Python test changed. Tests that [the first](wor
 | `RolesTest` | Also the routes and the manual's tables | Stricter |
 | **Nights and restores** | | |
 | `PolicyTest.scoresThatAreKnownToHaveLetNothingOutSpendNone` | The bank's own log decides, and not the mark on the bytes | As strict for [the new rule](../bugs/api-retried-scores-spend-the-day.md): the same four runs spend the same 80 scores |
-| `UncutSnapshotTest` | The emptied machines link first | As strict, since only the scene changed. Its author says that it passes without its fix too |
+| `UncutSnapshotTest` | The emptied machines link first | As strict, since only the scene changed. It was [made to fail without its fix](last-fixes-of-0.6.0.md) later |
 | `CoordinatorTest.emptiedCoordinatorsMakeNoBankForgetItsLedger` | | No longer looser: the case before it requires `Strangers.REFUSAL` for the same ledger id |
 | The simulation's `Referee.disregard` | | No old test calls it, and no random seed |
 
@@ -41,7 +41,7 @@ No test file was deleted, and no Python test changed. Tests that [the first](wor
 | Check | What can pass now | Why it stays |
 |---|---|---|
 | The simulation's `Books` | A needless refusal of an undo, if a versioned load was overtaken or tied | The log doesn't show which loads its rulings saw. A wrong commit still fails, and more of them do |
-| The simulation's `Membership` | A wrong "has not agreed to the snapshot's schema" of a late or re-added bank | No reason: it could ask whether a schema took effect meanwhile |
+| The simulation's `Membership` | A wrong "has not agreed to the snapshot's schema" of a late or re-added bank | It has [since been narrowed](last-fixes-of-0.6.0.md) |
 
 ## The script of a gateway's move
 
