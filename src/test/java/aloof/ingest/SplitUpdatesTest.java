@@ -156,6 +156,23 @@ class SplitUpdatesTest {
     assertRefused("other rows", () -> load(row(1, 2, "DELETE", "FALSE")));
   }
 
+  @Test
+  @KnownBug("clients5-split-updates-keep-old-id")
+  void aChangeToAnIdWhoseDeletionComesLaterNeedsNoThirdLoad() throws IOException {
+    load(insert(1), insert(7));
+    load(row(1, 3, "DELETE", "TRUE"), row(7, 3, "INSERT", "TRUE"));
+    load(row(7, 2, "DELETE", "FALSE"));
+    assertEquals(Map.of(7, 3), held());
+  }
+
+  /** The versions are the rows' own times of change. */
+  @Test
+  @KnownBug("feeds-changed-id-leaves-old-record")
+  void aChangeOfTheIdIsAlsoRefusedInTheLoadOfItsInsert() {
+    assertRefused(
+        "log's position", () -> load(insert(1), row(1, 1, "-U", ""), row(11, 2, "+U", "")));
+  }
+
   /** The source has 7 too, and the other two halves are in the next file. */
   @Test
   @KnownBug("loads-record-is-gone-between-an-updates-halves")
