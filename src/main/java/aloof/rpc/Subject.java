@@ -13,7 +13,7 @@ import javax.security.auth.x500.X500Principal;
  */
 public record Subject(String name, String role, String bank) {
   static final String AUTHORITY = "AUTHORITY";
-  static final String HTTPS = "HTTPS";
+  public static final String HTTPS = "HTTPS";
 
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
 

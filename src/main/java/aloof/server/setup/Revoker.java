@@ -84,7 +84,13 @@ public final class Revoker {
   /** This certificate alone or, if it is a machine's, with the HTTPS one that goes with it. */
   public List<String> revoke(Path file) {
     X509Certificate certificate = Pem.readCertificates(file).getFirst();
-    var holder = Subject.of(certificate).caller();
+    Subject subject = Subject.of(certificate);
+    if (subject.role().equals(Subject.HTTPS)) {
+      throw new Refusal(
+          "%s is a web server's certificate, which is revoked with its machine's. Give %s.crt."
+              .formatted(file, subject.name()));
+    }
+    var holder = subject.caller();
     if (!holder.bank().equals(site)) {
       throw new Refusal(file + " is another site's certificate.");
     }

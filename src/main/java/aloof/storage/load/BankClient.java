@@ -549,15 +549,20 @@ public final class BankClient {
       CatalogUpdate state, Method<Q, R> method, Q request) {
     return state.getHead().getLayout().getMachinesList().stream()
         .filter(machine -> !state.getDownList().contains(machine.getName()))
-        .map(BankMachine::getAddress)
-        .map(
-            address ->
-                scheduler.fork(
-                    "upkeep", () -> peers.call(address, method, request, UPKEEP_TIMEOUT)))
+        .map(machine -> scheduler.fork("upkeep", () -> onMachine(machine, method, request)))
         .toList()
         .stream()
         .map(scheduler::join)
         .toList();
+  }
+
+  private <Q extends Message, R extends Message> R onMachine(
+      BankMachine machine, Method<Q, R> method, Q request) {
+    try {
+      return peers.call(machine.getAddress(), method, request, UPKEEP_TIMEOUT);
+    } catch (Unavailable e) {
+      throw new Unavailable("It failed on " + machine.getName() + ". " + e.getMessage(), e);
+    }
   }
 
   private CatalogUpdate state() {

@@ -79,6 +79,15 @@ class KeyIssuerTest {
                 false));
   }
 
+  @Test
+  void aWebServersCertificateIsRefusedForRevocationWithTheOneToGive() {
+    try (ClusterFolder folder = ClusterFolder.open(layout().dir())) {
+      Path https = layout().https("north-node-01").certificate();
+      Refusal refusal = assertThrows(Refusal.class, () -> new Revoker(folder, BANK).revoke(https));
+      assertTrue(refusal.getMessage().contains("Give north-node-01.crt"), refusal::getMessage);
+    }
+  }
+
   private Path record() {
     return layout().issued(BANK).resolve("ann.crt");
   }

@@ -125,7 +125,8 @@ class ErasureTest {
     deleteSecrets();
     full.capacity(0);
     files.forEach(full::flipBit);
-    assertThrows(Unavailable.class, bank.client::scrub);
+    String failure = assertThrows(Unavailable.class, bank.client::scrub).getMessage();
+    assertTrue(failure.startsWith("It failed on " + bank.name(2)), failure);
     bank.sim.runFor(Duration.ofSeconds(5));
     String said = assertThrows(Unavailable.class, bank::endUndoAndCompact).getMessage();
     assertTrue(said.contains("may still hold erased rows"), said);
