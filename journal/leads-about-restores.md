@@ -20,8 +20,11 @@ Testers that were models left these without a script. A model read the code for 
 | An emptied bank shows pseudonyms as its ids until it is restored | It has no key. [`lacks` now says so](bugs/put-back-dates-key-anew.md) |
 | `unlistedSince` names the nights that a restored ledger has forgotten | [Fixed at the banks](bugs/restored-ledger-names-listed-nights.md) |
 | An emptied, unlinked bank takes a restore from a revoked backup key | [Fixed](bugs/emptied-bank-takes-revoked-backup-key.md) |
-| A drill's run fails under a tight budget or cap of the backup | Not run. The drill's own folder can change the policy |
-| `drill --hosts` | Not run |
+| A drill's run fails under a tight budget or cap of the backup | Shown: a cap of 900 ends a list of 1,000, and says so. That is the policy at work, and the manual now says to raise it in the drill |
+| `drill --hosts` | Run with one coordinator and three nodes. It restored all 3,000 records, with three copies |
+| A gateway whose disk fails keeps its seat past `takeover_seconds` | Open, by reading. Only a silent or retired one is replaced, as the manual says, and status names the disk. A standby could take over as it does for its records, but that came too late to be tested |
+| `aloof compact` doesn't name the machine on which it fails | Fixed: `ErasureTest` |
+| `aloof revoke --certificate` says that an HTTPS certificate "has no role" | Fixed: it names the machine's certificate. `KeyIssuerTest` |
 
 The simulation now restores the ledger from backups, under load and after changes of schema, with up to seven banks (`.ci/simulate FIRST COUNT THREADS restores`). Seeds 0 to 50 passed. In the first eight, one showed that a retired snapshot of a forgotten schema has no version to name. Its list now takes the names of the one in force, and has no values anyway.
 It doesn't yet combine such a restore with a bank's loss or a change of members.

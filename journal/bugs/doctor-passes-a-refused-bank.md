@@ -8,6 +8,6 @@
 
 **Fix.** It asks the bank's gateways what they were told (`gateway.Refusal`), and fails with that reason.
 
-**Test.** `MembersTest.aBankLeavesInMidRunAndReturns`.
+**Test.** `MembersTest.aBankLeavesInMidRunAndReturns`, which fails without the fix. A real copy that waited failed the doctor too, and passed after its take-over.
 
 **Cost.** One more call. Before the gateways run, it still checks only the handshake.

@@ -8,7 +8,8 @@
 
 **Fix.** The coordinators now give the bank's revocations also to a copy that must wait. A given-out key restores only machines that they have answered, or that the administrator has vouched for. The command waits three minutes for that.
 
-**Tests.** `TokenGateTest.norARevokedKey`, at its end, and `GatewayTest.aCopyThatMustWaitHasItsRevocationsBeforeItCountsAsAnswered`.
+**Tests.** `TokenGateTest.norARevokedKey`, at its end, and `GatewayTest.aCopyThatMustWaitHasItsRevocationsBeforeItCountsAsAnswered`. Both fail without the fix.
+On real processes, at a new copy, the revoked key got nowhere in 45 s without the coordinators, and was refused once they ran. A sound key then restored.
 
 **Cost.** Without the coordinators, a restore needs the bank's own folder.
 

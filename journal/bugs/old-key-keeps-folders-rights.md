@@ -11,4 +11,4 @@
 **Test.** `KeyIssuerTest.aKeyThatAnEarlierReleaseGaveOutIsNotTheFoldersOwn`. All four cases failed first.
 
 **Later.** An auditor's key that was given out as `BANK-auditor` is the same as a trial's stored one, and still read the bank's own lists. Now no auditor's key does, and `aloof results --bank` uses the folder's client key.
-`RolesTest.anAuditorsKeyHasNoMoreRightsUnderTheNameOfATrials` compares the two names on every call. After a restart such a key still waits with the folder's keys, and not with the given-out ones. Either wait ends only once the revocations are known.
+`RolesTest.anAuditorsKeyHasNoMoreRightsUnderTheNameOfATrials` compares the two names on every call, and fails without this. After a restart such a key still waits with the folder's keys, and not with the given-out ones. Either wait ends only once the revocations are known.

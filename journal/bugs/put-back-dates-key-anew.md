@@ -11,7 +11,7 @@ Where the key is really lost, the own ids are too. Pages, cases and exports now 
 
 **Weighed, and not built.** Refusing such lists until the bank is restored. The manual promises them, and the other banks' rows are right.
 
-**Tests.** `GatewayTest.aKeyThatTheLedgerKnowsKeepsItsDateAndAnotherIsDatedAnew`, and `CasesTest.anEmptiedBankDoesNotGoOnWithItsOwnIds`.
+**Tests.** `GatewayTest.aKeyThatTheLedgerKnowsKeepsItsDateAndAnotherIsDatedAnew`, which fails without the fix, and `CasesTest.anEmptiedBankDoesNotGoOnWithItsOwnIds`, which was run only with it. No real folder was put back.
 
 **Cost.** The digest and a position leave the bank. The key is 256 random bits, so the digest doesn't help to find it.
 

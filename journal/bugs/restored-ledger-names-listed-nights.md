@@ -8,6 +8,6 @@
 
 **Fix.** A bank takes off the hours of its forgotten lists when it shows the run (`UnlistedHours.lessForgotten`). The hub still names them, and does lack them.
 
-**Test.** `UnlistedHoursTest`, written with the new method. It was not run on real processes.
+**Test.** `UnlistedHoursTest`, which fails if the new method changes nothing. It was not run on real processes.
 
 **Cost.** A walk through the runs since that time, only for such a list.
