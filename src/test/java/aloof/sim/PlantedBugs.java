@@ -329,8 +329,8 @@ List<Piece> pieces = open(view, refs);
               "a stamp that outlasts its undo",
               new Edit(
                   "storage/replica/VersionJudge.java",
-                  "piece.tombstones() ? null : piece.stamp(row)",
-                  "piece.stamp(row)")),
+                  "piece.tombstones() ? null : against(piece.stamp(row)",
+                  "against(piece.stamp(row)")),
           new Variant(
               "dead rows taken over from a later position",
               new Edit(
