@@ -14,14 +14,14 @@ Testers that were models left these without a script. A model read the code for 
 | The steps for a stolen authority omit `members.pem` | The manual has it now |
 | After a rebuild from a bank's old copy, the advice is a restore or `accept-loss`, and not a take-over | A rebuild now refuses replaced machines if any bank knows of the take-over. If none does, the bank is rightly behind, and the manual names the take-over. The message is unchanged, since it is part of the replayed status |
 | `aloof banks` says `AWAY` while the waiting copy says `CLOSED` | No fault, by reading: the first is about the copy that the ledger holds to be live |
-| A change of policy at emptied machines leaves the restored bank with some defaults | Not run. By reading, recovery only ever tightens, as the manual says |
+| A change of policy at emptied machines leaves the restored bank with some defaults | Shown once: after `--points 777` there, the restored bank had a cap of 5,000 and 100 scores, and not its backup's 90,000 and 5,000. Not changed. Recovery only ever tightens, as the manual says, and the emptied machines showed those limits |
 | `aloof banks` calls a bank linked a moment before a restored ledger finds it behind | Fixed: it is `AWAY` until its report is judged (`RestoredLedgerTest.aRestoredLedgerCallsNoBankLinkedBeforeItHasJudgedIt`) |
 | A run that waits at the emptied hub stops a rebuild | It must, since the ledger can't tell that it was emptied. The refusal now names `aloof cancel`, and the runbook pauses the operator's jobs |
 | An emptied bank shows pseudonyms as its ids until it is restored | It has no key. [`lacks` now says so](bugs/put-back-dates-key-anew.md) |
 | `unlistedSince` names the nights that a restored ledger has forgotten | [Fixed at the banks](bugs/restored-ledger-names-listed-nights.md) |
 | An emptied, unlinked bank takes a restore from a revoked backup key | [Fixed](bugs/emptied-bank-takes-revoked-backup-key.md) |
 | A drill's run fails under a tight budget or cap of the backup | Shown: a cap of 900 ends a list of 1,000, and says so. That is the policy at work, and the manual now says to raise it in the drill |
-| `drill --hosts` | Run with one coordinator and three nodes. It restored all 3,000 records, with three copies |
+| `drill --hosts` | Run with one coordinator and three nodes. It restored all 3,000 records, with three copies, and its run committed under the default policy |
 | A gateway whose disk fails keeps its seat past `takeover_seconds` | Open, by reading. Only a silent or retired one is replaced, as the manual says, and status names the disk. A standby could take over as it does for its records, but that came too late to be tested |
 | `aloof compact` doesn't name the machine on which it fails | Fixed: `ErasureTest` |
 | `aloof revoke --certificate` says that an HTTPS certificate "has no role" | Fixed: it names the machine's certificate. `KeyIssuerTest` |

@@ -6,3 +6,5 @@
 | `Referee.checkSchemas` | Skips a record without banks | The ledger's record of a forgotten snapshot has the lost ledger's schema number. The banks' own records are checked as before |
 | `AllowedFields` | Allows `SyncReply.forgotten` | Its three numbers came from the ledger |
 | `CasesPageTest.aLoadStaysConfirmedThroughARestartWithoutTheLink` | No known bug any more, and waits for the mark's file | [No load waits for that file](../bugs/pages-restart-forgets-confirmations.md) |
+
+In `PlantedBugs`, the edit for "a stamp that outlasts its undo" follows a line of `VersionJudge` that another fix had changed. It takes out the same check. Only `VariantTest` was run with it.
