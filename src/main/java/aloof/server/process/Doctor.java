@@ -103,6 +103,12 @@ public final class Doctor {
     findings.add(new Finding(check, verdict, String.format(Locale.ROOT, format, arguments)));
   }
 
+  private void checkSecret(Path key) throws IOException {
+    if (Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ)) {
+      report("certificates", Grade.FAIL, "Any user can read %s. Run chmod 600 on it.", key);
+    }
+  }
+
   private Optional<Credentials> certificates() {
     Credentials credentials;
     try {
@@ -111,11 +117,9 @@ public final class Doctor {
       if (config.hasHttps()) {
         KeyChain.read(
             files.path(config.getHttps().getCertificate()), files.path(config.getHttps().getKey()));
+        checkSecret(files.path(config.getHttps().getKey()));
       }
-      Path key = files.path(config.getKey());
-      if (Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ)) {
-        report("certificates", Grade.FAIL, "Any user can read %s. Run chmod 600 on it.", key);
-      }
+      checkSecret(files.path(config.getKey()));
     } catch (Refusal | IOException e) {
       report("certificates", Grade.FAIL, "%s Copy this machine's files again.", e.getMessage());
       return Optional.empty();

@@ -70,6 +70,14 @@ class DoctorTest {
   }
 
   @Test
+  void andSuchAKeyForHttps() throws IOException {
+    Files.setPosixFilePermissions(
+        layout.config(NODE).resolveSibling(config.getHttps().getKey()),
+        PosixFilePermissions.fromString("rw-r--r--"));
+    assertEquals(List.of("certificates"), failedChecks());
+  }
+
+  @Test
   void soIsATrafficRecordThatCantBeWritten() {
     String underAFile = config.getKey() + "/traffic.log";
     Configs.write(layout.config(NODE), config.toBuilder().setRecordTraffic(underAFile).build());
