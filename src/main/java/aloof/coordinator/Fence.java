@@ -128,9 +128,7 @@ final class Fence {
 
   private PositionMarks held(Session session) {
     var marks = PositionMarks.newBuilder().addAllMarks(Members.marks(progress()).toList());
-    return marks.getMarksCount() == 0
-        ? PositionMarks.getDefaultInstance()
-        : ask(session, ToBank.newBuilder().setLookFor(marks), () -> false).getHeld();
+    return ask(session, ToBank.newBuilder().setLookFor(marks), () -> false).getHeld();
   }
 
   /** The answer is empty if none comes. */

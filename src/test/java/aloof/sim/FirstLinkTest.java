@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Empty machines with a bank's very configs reach the ledger before the bank ever has. */
 class FirstLinkTest {
-  private static void cutOffTheFirstBank(Trial trial) {
+  static void cutOffTheFirstBank(Trial trial) {
     Site bank = trial.world.sites.getFirst();
     new Disasters(trial, bank).cutOff(bank);
   }

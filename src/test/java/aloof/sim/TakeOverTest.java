@@ -95,6 +95,20 @@ class TakeOverTest {
     disasters.awaitTurnedAway(line.bank());
   }
 
+  @Test
+  void norDoesOneOfABankWhoseLoadsTheLedgerHasNeverHeardOf() {
+    Line early = new Line(1, Question.Method.LADDER, FirstLinkTest::cutOffTheFirstBank);
+    Disasters its = new Disasters(early.trial, early.bank());
+    Site moved = new CopyKeeper(early.trial, early.bank(), its).newCopy(its.takeImage(), "drill");
+    moved.hosts.forEach(host -> host.disk.restore(Map.of()));
+    its.awaitTurnedAway(Disasters.started(moved));
+
+    TakeOver word = TakeOver.newBuilder().setBank(moved.name).build();
+    String said =
+        assertThrows(Refusal.class, () -> early.trial.analyst.client().takeOver(word)).getMessage();
+    assertTrue(said.contains("on no running machine"), said);
+  }
+
   @CanIgnoreReturnValue
   private Site waitingCopy(SiteImage image) {
     Site copy = new CopyKeeper(line.trial, line.bank(), disasters).newCopy(image, "drill");
