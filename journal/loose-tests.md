@@ -4,6 +4,7 @@ A model had read the tests of 0.5.0 and listed 25 weaknesses. Other models took 
 
 | | Weakness | Outcome |
 |---|---|---|
+| T1 | `BackupTest` once met a restored bank that committed nothing | [Open](bugs/lone-member-commits-nothing-after-restore.md). Reading found no cause, and no full run of CI has shown it since |
 | T2 | One seed guarded a dropped pin | Mended. `UncutSnapshotTest` fails without [the fix](bugs/restore-drops-pin-of-uncut-snapshot.md) |
 | T3 | Any rollback excused a stop at a cap or the allowance | Mended: the cap [earlier](leads-about-nights.md#the-simulations-count-of-caps), and now the allowance. After a loss both count a record each time that it was logged, which errs in the product's favor. A lost log excuses only a run that began before the loss |
 | T4 | Empty machines with a bank's configs link for it | Stays. Before a bank's first link nothing tells them from it. `FirstLinkTest` requires that no list commits, and that the bank then takes its place |
@@ -26,6 +27,7 @@ A model had read the tests of 0.5.0 and listed 25 weaknesses. Other models took 
 | T21 | Most planted bugs were only compiled | Partly. Six more now have a scene, both missing syncs among them. The small cells passed 150 seeds by hand. The other bugs, most of the cap's among them, are still only compiled, and the two switches of `SimRaft` are on only in directed tests |
 | T22 | `BacktestTest` compacts before its night | Stays. Holders tidy a file under one version, each in its own time, so their bytes may rightly differ under a bundle. By reading, a backtest can't reach them: `BankNode` gives it a store in memory |
 | T23 | One late row could fetch the whole table | Mended. `SettledRangeCases.byDefaultALateRowIsFoundWithoutFetchingTheTable` has the old table and the old 25th, on PostgreSQL and MariaDB. A source that can't be summed is still fetched whole |
+| T24 | Four tests had failed under load, and CI runs more JVMs a core | Partly. `OldMemberTest` failed again, and [its cause](bugs/test-old-member-skips-the-runbook.md) is mended. The three others have not, so there was nothing to trace. The number of JVMs is unchanged |
 | T25 | Nothing showed that damaged stamps revive no record | Mended in one process: `OtherDatabaseTest.damagedStampsReviveNoRecord` |
 
 ## Scenes in place of luck

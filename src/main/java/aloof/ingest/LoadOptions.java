@@ -61,6 +61,9 @@ public record LoadOptions(
     if (delete && other.operations() != null) {
       throw new Refusal("A deletion removes every id that it names. Ingest a source of changes.");
     }
+    if (read.timeFormat() != null && read.timeColumn() == null && other.versionColumn() == null) {
+      throw new Refusal("--time-format needs --time-column or --version-column.");
+    }
     return new LoadOptions(read, delete, dryRun, strict, rejects, other, accepted);
   }
 }
