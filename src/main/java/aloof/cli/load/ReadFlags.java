@@ -56,13 +56,13 @@ public final class ReadFlags {
       description = "Refuse a source that doesn't have exactly so many rows, bad ones included.")
   @Nullable Long expectRows;
 
-    @Option(
-        names = "--time-format",
-        paramLabel = "FORM",
-        description =
-            "epoch-seconds, -millis, -micros or -nanos, or a pattern such as 'dd.MM.yyyy HH:mm'"
-                + " (default: ISO 8601).")
-    @Nullable String timeFormat;
+  @Option(
+      names = "--time-format",
+      paramLabel = "FORM",
+      description =
+          "epoch-seconds, -millis, -micros or -nanos, or a pattern such as 'dd.MM.yyyy HH:mm'"
+              + " (default: ISO 8601).")
+  @Nullable String timeFormat;
 
   /** The options for the columns that a deletion doesn't read. */
   public static final class Contents {
