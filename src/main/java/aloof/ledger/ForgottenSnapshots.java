@@ -45,6 +45,11 @@ public final class ForgottenSnapshots {
     };
   }
 
+  /** What a rebuilt ledger makes of a ready one. Its schema's number may be another's by now. */
+  static SnapshotRecord rebuilt(SnapshotRecord snapshot) {
+    return snapshot.toBuilder().setReason(REASON).build();
+  }
+
   public static List<ForgottenSnapshot> keptIn(History copy) {
     return copy.kept(State.READY).stream()
         .filter(snapshot -> copy.isForgotten(snapshot.getVersion()))

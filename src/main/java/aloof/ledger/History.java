@@ -567,7 +567,7 @@ public final class History {
     merge(page, HistoryGaps::retired);
   }
 
-  private void merge(HistoryPage page, UnaryOperator<SnapshotRecord> forgotten) {
+  synchronized void merge(HistoryPage page, UnaryOperator<SnapshotRecord> forgotten) {
     if (page.getAfter() > revision || page.getRevision() < revision) {
       return;
     }

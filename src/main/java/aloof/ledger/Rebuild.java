@@ -101,7 +101,7 @@ public final class Rebuild {
           "The coordinators know no member yet, so nothing was restored. Repeat this once aloof status lists the banks.");
     }
     History history = new History(files);
-    history.merge(whole());
+    history.merge(whole(), ForgottenSnapshots::rebuilt);
     return LedgerState.newBuilder()
         .setFormat(Ledger.FORMAT)
         .setSchema(

@@ -73,6 +73,18 @@ class RebuildTest {
   }
 
   @Test
+  void aSnapshotThatAnEarlierRestoreForgotIsKeptAndCannotBeRun() {
+    var page = copy(2.5).setRevision(100);
+    page.getSnapshotsBuilder(0).setState(SnapshotRecord.State.READY);
+    page.getSnapshotsBuilder(0).addPositions(4).addPositions(5);
+    page.getStatusBuilder().setRevision(100).addGapsBuilder().setResumedAt(99);
+    add("a", page);
+    SnapshotRecord kept = finish("a", "b").snapshot(1);
+    assertEquals(SnapshotRecord.State.READY, kept.getState());
+    assertTrue(kept.getReason().contains("only for their lists"), kept::getReason);
+  }
+
+  @Test
   void noLedgerIsMadeOfNoCopy() {
     assertThrows(Unavailable.class, this::finish);
   }
