@@ -1,6 +1,6 @@
 # Tests that the last fixes of 0.6.0 changed
 
-The second reader, a model, read every removed or altered line of the tests from a6c16962 to 345bda30, and ran none of them. It wrote one of these changes, which only adds an assertion to `ConsentTest`.
+The second reader, a model, read every removed or altered line of the tests from a6c16962 to b6bc4bf3, and ran none of them. It wrote one of these changes, which only adds an assertion to `ConsentTest`.
 
 | Test | Change | Ruling |
 |---|---|---|
@@ -14,6 +14,7 @@ The second reader, a model, read every removed or altered line of the tests from
 | `OtherDatabaseTest`: an undo and a feed, a known bug | Requires the refusal, and the row after the undos | Stricter. The old case passed on any refusal |
 | `WindowEdgesTest`: a change of the clocks, a known bug | Three zones and 22 nights | Stricter. What is left is a new known bug |
 | `NightsTest`, `PolicyTest`, `RolesTest`, `IdAsVersionTest`, `SplitUpdatesTest`, `BankCallerTest`, `GatewayTest`, `CasesTest`, `TestBank`, `HistoryCheckTest` | Shared set-up, and more cases | As strict, or stricter |
+| `ErasureTest`, `FirstLinkTest`, `PlantedBugs` | A message is required, a helper is shared, and an edit follows the code | As strict, or stricter |
 | `UncutSnapshotTest` | The loss is accepted first | Stricter: its author now sees it fail without its fix |
 | The simulation's `Analyst`, `Membership`, `Loader` and `Referee` | [Narrower excuses](../loose-tests.md) | Stricter, and `Membership` is no longer looser than in 0.5.0. Two excuses are new: a bank's own word that its records don't fit, and a schema that it forgot with its catalog. Each needs a change of schema and a loss or an absence |
 | `MissingGuardsTest`, and `SimulationTest.aMissingFenceIsCaught` | Each planted bug has a scene, in place of up to 2,000 or 600 random seeds | As strict on the rules: the same edits must cause the same failures, and the product must pass each scene. **Looser on the seeds:** CI no longer shows that random stories reach these guards. Kept, since the old form failed by chance |
