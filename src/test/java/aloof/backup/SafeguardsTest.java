@@ -95,13 +95,16 @@ class SafeguardsTest {
     cluster.kill(COORDINATORS);
     cluster.wipe(NODE);
     cluster.local().start(NODE);
-    with("backup", "restore", "--from", dir.resolve("saved")).ok();
+    // A given-out key would wait for the coordinators.
+    cluster.run("restore", "--bank", BANK, "--from", dir.resolve("saved")).ok();
     assertTrue(with("auditor", "cap", 70_000).exits(1).err().contains("answers nobody"));
     String repeat = with("backup", "restore", "--from", dir.resolve("saved")).exits(2).err();
     assertTrue(repeat.contains("from this backup already"), repeat);
     List.of(COORDINATORS).forEach(cluster.local()::start);
     Eventually.holds(
-        "the bank to wait", () -> with("auditor", "policy").err().contains("--take-over"));
+        "the bank to wait",
+        () -> cluster.run("loads", "--bank", BANK).err().contains("--take-over"));
+    assertTrue(with("auditor", "policy").exits(2).err().contains("revoked"));
     cluster.takeOver(BANK);
     cluster.up();
     assertTrue(with("auditor", "cap", 70_000).exits(2).err().contains("revoked"));
