@@ -61,9 +61,6 @@ public record LoadOptions(
     if (delete && other.operations() != null) {
       throw new Refusal("A deletion removes every id that it names. Ingest a source of changes.");
     }
-    if (read.timeFormat() != null && read.timeColumn() == null && other.versionColumn() == null) {
-      throw new Refusal("Times in a --time-format need --time-column or --version-column.");
-    }
     return new LoadOptions(read, delete, dryRun, strict, rejects, other, accepted);
   }
 }

@@ -56,14 +56,6 @@ public final class ReadFlags {
       description = "Refuse a source that doesn't have exactly so many rows, bad ones included.")
   @Nullable Long expectRows;
 
-  @Option(
-      names = "--time-format",
-      paramLabel = "FORM",
-      description =
-          "epoch-seconds, -millis, -micros or -nanos, or a pattern such as 'dd.MM.yyyy HH:mm'"
-              + " (default: ISO 8601).")
-  @Nullable String timeFormat;
-
   /** The options for the columns that a deletion doesn't read. */
   public static final class Contents {
     @Option(
@@ -85,6 +77,14 @@ public final class ReadFlags {
     @Nullable String timeColumn;
 
     @Option(
+        names = "--time-format",
+        paramLabel = "FORM",
+        description =
+            "epoch-seconds, -millis, -micros or -nanos, or a pattern such as 'dd.MM.yyyy HH:mm'"
+                + " (default: ISO 8601).")
+    @Nullable String timeFormat;
+
+    @Option(
         names = "--time-zone",
         paramLabel = "ZONE",
         description = "The zone of times that have none (default: UTC).")
@@ -96,7 +96,7 @@ public final class ReadFlags {
             idColumn,
             contents.listColumn,
             contents.timeColumn,
-            timeFormat,
+            contents.timeFormat,
             contents.zone,
             decimal,
             encoding,

@@ -64,8 +64,8 @@ public record ReadOptions(
       Declared declared) {
 
     public ReadOptions parse() {
-      if (timeColumn == null && timeZone != null) {
-        throw new Refusal("--time-zone needs --time-column.");
+      if (timeColumn == null && (timeFormat != null || timeZone != null)) {
+        throw new Refusal("--time-format and --time-zone need --time-column.");
       }
       Boolean comma =
           switch (decimal) {

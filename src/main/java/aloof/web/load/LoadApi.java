@@ -118,7 +118,7 @@ public record LoadApi(
         Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
             .query(Route.KEY, NAME, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS, COMPLETES)
             .query(MULTILINE, QUOTE, SINGLE_HEADER, ID_PATTERN, EXPECT_ROWS)
-            .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE, TIME_FORMAT)
+            .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE)
             .ifMatch(IF_MATCH)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, true), Receipt.Json::etag));
