@@ -7,3 +7,5 @@ Open. **Found by** the sixth tester of data, a model.
 **Cause.** `SplitUpdates.decide` neither notes a second half that is only in doubt, nor compares it with the waiting first halves.
 
 **No fix was tried,** since it came up minutes before the round's end. One must still let the ordinary split update of such a record pass.
+
+**Test:** `SplitUpdatesTest.aChangeToAnIdThatWasDeletedByHandIsRefusedInTwoLoadsToo`, which is expected to fail.

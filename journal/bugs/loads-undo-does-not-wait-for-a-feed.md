@@ -8,7 +8,7 @@
 
 **Fix.** A poll stands only for what is new in its source (`PollGrounds`).
 
-- Its grounds are changes by hand, expiries, and other sources' standing loads, but not the stamps of its own query.
+- Its grounds are changes by hand, expiries, and other sources' standing loads, and its own query's polls only for rows that [differ from theirs](data6-undo-loses-late-row-of-same-query.md).
 - The nodes also sum a hash of the rows that have grounds, which the feed's note keeps. A poll with the last one's hash names no grounds, unless an undo came between.
 - The survey's grounds count too. Its rows were not fetched, so an undo of one of them before the commit fails the poll.
 

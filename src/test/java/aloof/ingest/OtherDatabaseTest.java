@@ -202,6 +202,18 @@ class OtherDatabaseTest extends WatermarkCases {
     assertEquals(1000, bank.records().size());
   }
 
+  @Test
+  void norAPollThatALateRowOfItsOwnQueryHasLostTo() throws SQLException {
+    table("int");
+    insert("(1, 9000)");
+    load(SqlSource.Feed.NONE, "wrong", null);
+    database.execute("UPDATE t SET mark = 500, a = 7");
+    load(SqlSource.Feed.NONE, "late", null);
+    Scanned.assertRefused("while 'late'", () -> bank.client().undo("wrong"));
+    bank.client().undo("late");
+    bank.client().undo("wrong");
+  }
+
   private Receipt load(SqlSource.Feed feed, String key, String scope) {
     return new Loader(bank.client(), LoadKeys.given(key), Listener.SILENT)
         .query(

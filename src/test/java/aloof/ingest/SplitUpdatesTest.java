@@ -173,6 +173,15 @@ class SplitUpdatesTest {
         "log's position", () -> load(insert(1), row(1, 1, "-U", ""), row(11, 2, "+U", "")));
   }
 
+  @Test
+  @KnownBug("data6-split-id-change-onto-deleted-id")
+  void aChangeToAnIdThatWasDeletedByHandIsRefusedInTwoLoadsToo() throws IOException {
+    load(insert(1), insert(7));
+    bank.delete(7);
+    load(before(1));
+    assertRefused("together", () -> load(after(7)));
+  }
+
   /** The source has 7 too, and the other two halves are in the next file. */
   @Test
   @KnownBug("loads-record-is-gone-between-an-updates-halves")

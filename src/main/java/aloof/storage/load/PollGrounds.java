@@ -15,8 +15,9 @@ import java.util.Set;
 
 /**
  * The {@link Grounds} of one poll of a query. A poll reads the whole source, but stands only for
- * what is new in it. So the query's own earlier polls are no grounds, and a poll that passes over
- * just what the last one did names none. Otherwise an undo would need that of every poll since.
+ * what is new in it. So the query's own earlier polls are no grounds for the rows that they took,
+ * and a poll that passes over just what the last one did names none. Otherwise an undo would need
+ * that of every poll since.
  */
 public final class PollGrounds {
   /**

@@ -208,7 +208,13 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     OfferedIds byRecord = ids(view, request, Arrays.stream(read));
     boolean anyStamp = request.getWantsGrounds() || !request.hasPoll();
     Set<Long> others = Set.copyOf(request.getPoll().getOthersList());
-    boolean readsStamps = anyStamp || !others.isEmpty();
+    // A row that differs from its stamp has lost even to its own query's poll.
+    int[] lost =
+        hearing.passedOver.stream()
+            .filter(row -> !anyStamp && hearing.rulings[row] != Ruling.SAME.code())
+            .toArray();
+    OfferedIds byOwnStamp = ids(view, request, Arrays.stream(lost));
+    boolean readsStamps = anyStamp || !others.isEmpty() || lost.length > 0;
     if (!readsStamps && read.length == 0) {
       return;
     }
@@ -216,6 +222,9 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     for (ListedPiece listed : fetcher.all(view, request.getPartition())) {
       if (listed.piece().stamps() && readsStamps) {
         finder.add(listed, byStamp, origin -> anyStamp || others.contains(origin));
+        if (lost.length > 0) {
+          finder.add(listed, byOwnStamp, _ -> true);
+        }
       } else if (!listed.piece().stamps() && read.length > 0) {
         finder.add(listed, byRecord, _ -> true);
       }
