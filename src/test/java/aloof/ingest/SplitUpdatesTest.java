@@ -147,6 +147,33 @@ class SplitUpdatesTest {
     assertEquals(Map.of(7, 2), held());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeToAnIdThatWasDeletedByHandIsRefusedInTwoLoadsToo(boolean newIdFirst)
+      throws IOException {
+    load(insert(1), insert(7));
+    bank.delete(7);
+    load(newIdFirst ? after(7) : before(1));
+    assertRefused("together", () -> load(newIdFirst ? before(1) : after(7)));
+    assertRefused("ISUPDATE false", () -> load(before(1), after(7)));
+    load(row(1, 2, "DELETE", "FALSE"), after(7));
+    assertEquals(Map.of(7, 2), held());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butSuchAnIdsOwnUpdateMayBeSplit(boolean insertsFirst) throws IOException {
+    load(insert(1), insert(7));
+    bank.delete(7);
+    String[] deletes = {before(1), before(7)};
+    String[] inserts = {after(1), after(7)};
+    for (int repeat = 0; repeat < 2; repeat++) {
+      load(insertsFirst ? inserts : deletes);
+      load(insertsFirst ? deletes : inserts);
+      assertEquals(Map.of(1, 2, 7, 2), held());
+    }
+  }
+
   @Test
   void aDeletionIsNoRepeatOfAHalf() throws IOException {
     load(insert(1));
@@ -173,13 +200,14 @@ class SplitUpdatesTest {
         "log's position", () -> load(insert(1), row(1, 1, "-U", ""), row(11, 2, "+U", "")));
   }
 
+  /** The plain load is ahead of the stream. The source never had 1 and 7 at once. */
   @Test
   @KnownBug("data6-split-id-change-onto-deleted-id")
-  void aChangeToAnIdThatWasDeletedByHandIsRefusedInTwoLoadsToo() throws IOException {
-    load(insert(1), insert(7));
-    bank.delete(7);
-    load(before(1));
-    assertRefused("together", () -> load(after(7)));
+  void aChangeToAnIdThatAPlainLoadHasStoredEndsTheOldRecord() throws IOException {
+    load(insert(1));
+    bank.store(7, 2, 2);
+    load(before(1), after(7));
+    assertEquals(Map.of(7, 2), held());
   }
 
   /** The source has 7 too, and the other two halves are in the next file. */

@@ -32,15 +32,16 @@ import org.jspecify.annotations.Nullable;
  * had one kind alone, and a load with the other kind is refused unless it holds their rows too.
  */
 final class SplitUpdates {
-  /** Of each kind. An entry has at most 34 bytes, and a note 64 KiB. */
+  /** Of each kind. An entry has at most 36 bytes, and a note 64 KiB. */
   private static final int MOST_NOTED = 900;
 
   /**
    * Stands for a load's lone halves of one kind and version.
    *
    * @param id the least digest of their ids
+   * @param inDoubt whether they are second halves that {@link LoneRow#lostItsRecord}
    */
-  private record Half(Version version, boolean first, long id) {}
+  private record Half(Version version, boolean first, long id, boolean inDoubt) {}
 
   /** One version's lone halves. */
   private static final class Tally {
@@ -62,6 +63,7 @@ final class SplitUpdates {
 
     long leastDeleting = Long.MAX_VALUE;
     long leastNew = Long.MAX_VALUE;
+    long leastInDoubt = Long.MAX_VALUE;
     @Nullable RecordId example;
   }
 
@@ -90,7 +92,7 @@ final class SplitUpdates {
     this.digests = digests;
     HalvesNote stored = parse(note);
     for (var half : stored.getHalvesList()) {
-      earlier.add(new Half(Version.of(half.getVersion()), half.getFirst(), half.getId()));
+      earlier.add(new Half(Version.of(half.getVersion()), half.getFirst(), half.getId(), half.getInDoubt()));
     }
     for (var span : stored.getDroppedList()) {
       dropped.put(
@@ -129,7 +131,7 @@ final class SplitUpdates {
       if (lone.first() ? !lone.isPaired() : !lone.keptItsId()) {
         count(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
       } else if (!lone.first() && lone.lostItsRecord()) {
-        tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()).inDoubt = true;
+        doubt(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
       }
       if (lone.first() && lone.wouldDelete()) {
         ending.add(lone.offer());
@@ -141,7 +143,9 @@ final class SplitUpdates {
       boolean repeats = at > 0 && places.get(at - 1) && offer.sameIdAndVersion(sorted.get(at - 1));
       places.set(at, repeats || ending.contains(offer));
       if (offer.operation().isGood() && notedVersions.contains(offer.version())) {
-        elsewhere.remove(new Half(offer.version(), offer.deletes(), digest(offer)));
+        long id = digest(offer);
+        elsewhere.remove(new Half(offer.version(), offer.deletes(), id, false));
+        elsewhere.remove(new Half(offer.version(), offer.deletes(), id, true));
       }
     }
     deleting.put(share, places);
@@ -165,30 +169,40 @@ final class SplitUpdates {
     }
   }
 
+  private void doubt(LoneRow lone, Tally tally) {
+    tally.inDoubt = true;
+    tally.leastInDoubt = Math.min(tally.leastInDoubt, digest(lone.offer()));
+    tally.example = tally.example == null ? lone.offer().id() : tally.example;
+  }
+
   private void decide(Version version, Tally tally) {
     if (tally.example == null) {
       return;
     }
     // The bank no longer knows whether a replayed half's id was new, but the note does.
-    boolean hadNewIds = has(earlier, version, false) || isDropped(version, false);
+    List<Half> seconds = among(earlier, version, false);
+    boolean hadNewIds = !seconds.stream().allMatch(Half::inDoubt) || isDropped(version, false);
+    boolean inDoubt = tally.inDoubt || (tally.replayed > 0 && !seconds.isEmpty());
     int newIds = tally.newIds + (hadNewIds ? tally.replayed : tally.reused);
     boolean lacksFirst =
-        has(elsewhere, version, true) || (tally.first == 0 && isDropped(version, true));
+        !among(elsewhere, version, true).isEmpty() || (tally.first == 0 && isDropped(version, true));
     boolean lacksSecond =
-        has(elsewhere, version, false) || (newIds == 0 && isDropped(version, false));
-    if ((tally.newIds > 0 && lacksFirst)
+        !among(elsewhere, version, false).isEmpty() || (newIds == 0 && isDropped(version, false));
+    if (((tally.newIds > 0 || tally.inDoubt) && lacksFirst)
         || (tally.deleting > 0 && lacksSecond)
-        || (tally.deleting > 0 && (newIds > 0 || tally.inDoubt) && newIds < tally.first)) {
+        || (tally.deleting > 0 && (newIds > 0 || inDoubt) && newIds < tally.first)) {
       throw new Refusal(
           "The id %s has only half of an update of version %s, and such an update may have changed an id. Load all files with rows of that version together. If a half is all that there is, make its METADATA$ISUPDATE false."
               .formatted(schema.formatMasked(tally.example), version));
     }
     if (tally.deleting > 0 && newIds == 0) {
       waiting.add(version);
-      noted.add(new Half(version, true, tally.leastDeleting));
+      noted.add(new Half(version, true, tally.leastDeleting, false));
     }
     if (tally.newIds > 0) {
-      noted.add(new Half(version, false, tally.leastNew));
+      noted.add(new Half(version, false, tally.leastNew, false));
+    } else if (tally.inDoubt) {
+      noted.add(new Half(version, false, tally.leastInDoubt, true));
     }
   }
 
@@ -197,10 +211,11 @@ final class SplitUpdates {
     return span != null && span.contains(version);
   }
 
-  private boolean has(Set<Half> halves, Version version, boolean first) {
-    return notedVersions.contains(version)
-        && halves.stream()
-            .anyMatch(half -> half.first() == first && half.version().equals(version));
+  private List<Half> among(Set<Half> halves, Version version, boolean first) {
+    if (!notedVersions.contains(version)) {
+      return List.of();
+    }
+    return halves.stream().filter(half -> half.first() == first && half.version().equals(version)).toList();
   }
 
   /** A share's sorted rows without the first halves that are passed over. Safe for many threads. */
@@ -240,7 +255,7 @@ final class SplitUpdates {
         note.addHalvesBuilder()
             .setVersion(half.version().toMessage())
             .setFirst(first)
-            .setId(half.id());
+            .setId(half.id()).setInDoubt(half.inDoubt());
       }
     }
     return Optional.of(note.build().toByteString());
