@@ -175,6 +175,33 @@ class SplitUpdatesTest {
   }
 
   @Test
+  void aChangeIsRefusedIfAPlainLoadHasAlreadyStoredItsNewRow() throws IOException {
+    load(insert(1));
+    bank.store(7, 2, 2);
+    assertRefused("ISUPDATE false", () -> load(before(1), after(7)));
+    load(after(7));
+    assertRefused("together", () -> load(before(1)));
+    load(row(1, 2, "DELETE", "FALSE"));
+    assertEquals(Map.of(7, 2), held());
+  }
+
+  @Test
+  void orHasBroughtBackTheIdThatTheSourceHadDeleted() throws IOException {
+    load(insert(1), row(7, 1, "DELETE", "FALSE"));
+    bank.store(7, 3, 3);
+    assertRefused("ISUPDATE false", () -> load(before(1), after(7)));
+  }
+
+  @Test
+  void butUpdatesOfAPlainLoadsRecordsMayBeCutAnywhere() throws IOException {
+    bank.store(1, 1, 1);
+    bank.store(7, 1, 1);
+    load(before(1), after(7));
+    load(after(1), before(7));
+    assertEquals(Map.of(1, 2, 7, 2), held());
+  }
+
+  @Test
   void aDeletionIsNoRepeatOfAHalf() throws IOException {
     load(insert(1));
     keys = LoadKeys.given("day");
@@ -200,12 +227,12 @@ class SplitUpdatesTest {
         "log's position", () -> load(insert(1), row(1, 1, "-U", ""), row(11, 2, "+U", "")));
   }
 
-  /** The plain load is ahead of the stream. The source never had 1 and 7 at once. */
+  /** The plain load is ahead of the stream, and has a later row of 7. */
   @Test
   @KnownBug("data6-split-id-change-onto-deleted-id")
   void aChangeToAnIdThatAPlainLoadHasStoredEndsTheOldRecord() throws IOException {
     load(insert(1));
-    bank.store(7, 2, 2);
+    bank.store(7, 3, 3);
     load(before(1), after(7));
     assertEquals(Map.of(7, 2), held());
   }

@@ -39,7 +39,7 @@ final class SplitUpdates {
    * Stands for a load's lone halves of one kind and version.
    *
    * @param id the least digest of their ids
-   * @param inDoubt whether they are second halves that {@link LoneRow#lostItsRecord}
+   * @param inDoubt for second halves, as in {@link LoneRow#isInDoubt}
    */
   private record Half(Version version, boolean first, long id, boolean inDoubt) {}
 
@@ -58,7 +58,7 @@ final class SplitUpdates {
     /** Those of the latter whose ids this load shows as deleted just before. */
     int reused;
 
-    /** Whether a second half's id is new if its source has deleted what the bank has. */
+    /** Whether a change by hand hides if a second half's id is new. */
     boolean inDoubt;
 
     long leastDeleting = Long.MAX_VALUE;
@@ -130,7 +130,7 @@ final class SplitUpdates {
             lookup)) {
       if (lone.first() ? !lone.isPaired() : !lone.keptItsId()) {
         count(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
-      } else if (!lone.first() && lone.lostItsRecord()) {
+      } else if (!lone.first() && lone.isInDoubt()) {
         doubt(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
       }
       if (lone.first() && lone.wouldDelete()) {
