@@ -8,4 +8,6 @@
 
 **Fix.** They count for every other row that is passed over.
 
-**Test:** `OtherDatabaseTest.norAPollThatALateRowOfItsOwnQueryHasLostTo`.
+**Test:** `OtherDatabaseTest.norAPollThatALateRowOfItsOwnQueryHasLostTo`, which failed before the fix.
+
+**Cost.** A poll that passes over such rows searches the stamps once more. That was not timed.

@@ -248,7 +248,12 @@ public final class BankClient {
         lacksTime,
         state.getHead().getLayout().getPartitions(),
         new IdLookup(
-            VersionRules.getDefaultInstance(), columns.names(), columns.attributes(), state, peers, scheduler));
+            VersionRules.getDefaultInstance(),
+            columns.names(),
+            columns.attributes(),
+            state,
+            peers,
+            scheduler));
   }
 
   /**

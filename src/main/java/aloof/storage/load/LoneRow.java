@@ -113,10 +113,15 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
   }
 
   /**
-   * For a second row that {@link #keptItsId}: whether a change by hand hides that the id may be new. If the record was deleted or has expired, the source may have deleted it too. If a plain load has stored this very row, or an id that the source had deleted, that load may have been ahead of this one.
+   * For a second row that {@link #keptItsId}: whether a change by hand hides that the id may be
+   * new. If the record was deleted or has expired, the source may have deleted it too. If a plain
+   * load has stored this very row, or an id that the source had deleted, that load may have been
+   * ahead of this one.
    */
   boolean isInDoubt() {
-    return order(offer.version()) < 0 && !followsOwnRow() && (!stored.getRecord() || stored.getSame() || stored.getContent() < 0);
+    return order(offer.version()) < 0
+        && !followsOwnRow()
+        && (!stored.getRecord() || stored.getSame() || stored.getContent() < 0);
   }
 
   /** For a second row: whether its id is known to have been in use just before the update. */

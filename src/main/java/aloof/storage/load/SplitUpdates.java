@@ -92,7 +92,9 @@ final class SplitUpdates {
     this.digests = digests;
     HalvesNote stored = parse(note);
     for (var half : stored.getHalvesList()) {
-      earlier.add(new Half(Version.of(half.getVersion()), half.getFirst(), half.getId(), half.getInDoubt()));
+      earlier.add(
+          new Half(
+              Version.of(half.getVersion()), half.getFirst(), half.getId(), half.getInDoubt()));
     }
     for (var span : stored.getDroppedList()) {
       dropped.put(
@@ -185,7 +187,8 @@ final class SplitUpdates {
     boolean inDoubt = tally.inDoubt || (tally.replayed > 0 && !seconds.isEmpty());
     int newIds = tally.newIds + (hadNewIds ? tally.replayed : tally.reused);
     boolean lacksFirst =
-        !among(elsewhere, version, true).isEmpty() || (tally.first == 0 && isDropped(version, true));
+        !among(elsewhere, version, true).isEmpty()
+            || (tally.first == 0 && isDropped(version, true));
     boolean lacksSecond =
         !among(elsewhere, version, false).isEmpty() || (newIds == 0 && isDropped(version, false));
     if (((tally.newIds > 0 || tally.inDoubt) && lacksFirst)
@@ -215,7 +218,9 @@ final class SplitUpdates {
     if (!notedVersions.contains(version)) {
       return List.of();
     }
-    return halves.stream().filter(half -> half.first() == first && half.version().equals(version)).toList();
+    return halves.stream()
+        .filter(half -> half.first() == first && half.version().equals(version))
+        .toList();
   }
 
   /** A share's sorted rows without the first halves that are passed over. Safe for many threads. */
@@ -255,7 +260,8 @@ final class SplitUpdates {
         note.addHalvesBuilder()
             .setVersion(half.version().toMessage())
             .setFirst(first)
-            .setId(half.id()).setInDoubt(half.inDoubt());
+            .setId(half.id())
+            .setInDoubt(half.inDoubt());
       }
     }
     return Optional.of(note.build().toByteString());

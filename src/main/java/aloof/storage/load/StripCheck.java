@@ -61,7 +61,8 @@ public final class StripCheck implements VersionedLoad.Hearer {
     Set<String> has = Set.copyOf(Attributes.decode(schema.attributes(), attributes).keySet());
     if (lacksTime || has.size() < schema.attributes().size()) {
       rows.put(
-          IdKeys.partition(key, partitions), new Row(new IdLookup.Id(key, text, NO_VERSION, Stamp.UNREAD), has));
+          IdKeys.partition(key, partitions),
+          new Row(new IdLookup.Id(key, text, NO_VERSION, Stamp.UNREAD), has));
     }
     if (rows.size() == VersionedLoad.REQUEST_ROWS) {
       lookUp();

@@ -96,7 +96,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
             .filter(row -> request.getContents(row) > 0 && !stored.get(row).hasVersion())
             .toArray();
     records(view, request, unstamped)
-        .forEach((row, record) -> stored.get(row).setSame(record.contains(request.getContents(row))));
+        .forEach(
+            (row, record) -> stored.get(row).setSame(record.contains(request.getContents(row))));
     return JudgeReply.newBuilder()
         .addAllStored(Lists.transform(stored, StoredId.Builder::build))
         .build();
