@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -220,31 +220,40 @@ public final class Nightly {
 
   /**
    * When the clocks go forward, two nights' edges can lie at both ends of one day in UTC. If banks
-   * would decline a night only for that, the first of the two moves back to midnight, which is
-   * always allowed. This goes by the edge alone, so windows that share it still meet.
+   * would decline a night only for that, one of the two moves out to midnight, which is always
+   * allowed. This goes by the edge alone, so windows that share it still meet.
+   *
+   * <p>Banks judge a night's window by its question's length, so a move must not stretch it. An end
+   * moves back, and a beginning forward. Only a window that would then be empty begins earlier,
+   * which keeps it within the hour, and banks agree to whole hours.
    */
   private static long allowed(NightlySchedule schedule, long edge) {
     long midnight = edge - Math.floorMod(edge, DAY.toMillis());
+    long nextMidnight = midnight + DAY.toMillis();
     LocalDate day = local(schedule, edge).toLocalDate();
     Set<Long> all = new HashSet<>();
-    Set<Long> firstOfTwo = new TreeSet<>();
+    Map<Long, Long> moves = new TreeMap<>();
     for (StandingQuestion rule : filter(schedule.getQuestionsList(), StandingQuestions::rolls)) {
       for (long beforeEnd : List.of(0L, partOfDay(rule))) {
         List<Long> inDay =
             day.minusDays(2)
                 .datesUntil(day.plusDays(3))
                 .map(night -> end(schedule, rule, night) - beforeEnd)
-                .filter(at -> at > midnight && at < midnight + DAY.toMillis())
+                .filter(at -> at > midnight && at < nextMidnight)
                 .toList();
         all.addAll(inDay);
         if (inDay.size() > 1) {
-          firstOfTwo.add(inDay.getFirst());
+          if (inDay.getLast() + beforeEnd > nextMidnight) {
+            moves.put(inDay.getLast(), nextMidnight);
+          } else {
+            moves.put(inDay.getFirst(), midnight);
+          }
         }
       }
     }
     int excess = Math.max(0, all.size() - Limits.SCHEDULES_EDGES);
-    return excess <= firstOfTwo.size() && firstOfTwo.stream().limit(excess).toList().contains(edge)
-        ? midnight
+    return excess <= moves.size() && moves.keySet().stream().limit(excess).toList().contains(edge)
+        ? moves.getOrDefault(edge, edge)
         : edge;
   }
 

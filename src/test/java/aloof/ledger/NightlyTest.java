@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NightlyTest {
   private static NightlySchedule at(String time, String zone) {
@@ -95,6 +97,25 @@ class NightlyTest {
             "2027-03-28T00:30:00Z 2027-03-28T23:30:00Z");
     assertEquals(byTheClock, aroundLondonsSpring(6, 24));
     assertEquals(byTheClock, aroundLondonsSpring(3, 6, 12, 24), "it needs fine windows anyway");
+  }
+
+  /** Banks judge a night's window by its question's length, so they would not see a longer one. */
+  @ParameterizedTest
+  @CsvSource({"06:30, 6", "12:30, 12", "01:30, 1", "06:30, 30", "00:30, 6"})
+  void anEdgeThatMovesToMidnightStretchesNoWindow(String time, long hours) {
+    NightlySchedule.Builder schedule = at(time, "Europe/London").toBuilder();
+    for (long length : List.of(hours, 3L, 24L)) {
+      schedule.addQuestionsBuilder().setLastMillis(Duration.ofHours(length).toMillis());
+    }
+    schedule.setNextAt(Nightly.after(schedule.build(), millis("2027-03-24T12:00:00Z")));
+    for (int night = 0; night < 7; night++) {
+      LedgerCommand.Fire fire = Nightly.next(schedule.build());
+      TimeWindow window = fire.getQuestions(0).getWindow();
+      long length = window.getUntil() - window.getSince();
+      assertTrue(
+          length > 0 && length <= Duration.ofHours(hours).toMillis(), TimeWindows.words(window));
+      schedule.setNextAt(fire.getNextAt());
+    }
   }
 
   @Test

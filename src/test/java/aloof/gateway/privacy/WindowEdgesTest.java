@@ -144,6 +144,21 @@ class WindowEdgesTest {
     assertAnsweredInMarch(schedule);
   }
 
+  @Test
+  void alsoIfAWindowOfMinutesEndsAsTheClocksChange() {
+    NightlySchedule.Builder schedule = threeEdges("01:00", "Europe/London");
+    schedule.getQuestionsBuilder(0).setLastMillis(HOUR / 4);
+    assertAnsweredInMarch(schedule);
+  }
+
+  @Test
+  @KnownBug("clock-change-gives-a-fourth-edge")
+  void alsoIfOneLiesWhollyInTheHourThatMoves() {
+    NightlySchedule.Builder schedule = threeEdges("00:45", "Europe/London");
+    schedule.getQuestionsBuilder(0).setLastMillis(HOUR / 4);
+    assertAnsweredInMarch(schedule);
+  }
+
   private static NightlySchedule.Builder threeEdges(String time, String zone) {
     var schedule = NightlySchedule.newBuilder().setTime(time).setZone(zone);
     for (long hours : List.of(6, 12, 24)) {
