@@ -87,7 +87,7 @@ public final class Succession {
     } else if (own.get().getRetired()) {
       standby(own.get(), machines, Long.MAX_VALUE)
           .ifPresent(next -> handOver(holder, "is retired", next));
-    } else if (bank.silence(holder.getName()).compareTo(patience) > 0) {
+    } else if (bank.outage(holder.getName()).compareTo(patience) > 0) {
       standby(own.get(), machines, Long.MAX_VALUE)
           .ifPresent(next -> handOver(holder, "is lost", next));
     } else if (2 * Racks.seatsBeside(own.get(), machines) > seat.config.size()

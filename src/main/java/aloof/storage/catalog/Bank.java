@@ -183,9 +183,9 @@ public final class Bank implements Machines {
     return roster.machines(placement(), config.members());
   }
 
-  /** How long this member has listened in vain for a node. */
-  public Duration silence(String node) {
-    return roster.silence(node);
+  /** How long this member has listened in vain for a node with a working disk. */
+  public Duration outage(String node) {
+    return roster.outage(node);
   }
 
   /** Whether a machine could take a member's place now. */

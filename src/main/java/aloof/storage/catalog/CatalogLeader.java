@@ -93,7 +93,7 @@ public final class CatalogLeader {
     List<String> down =
         active.stream()
             .map(BankMachine::getName)
-            .filter(m -> roster.outage(m).isPresent())
+            .filter(m -> roster.unfitFor(m).isPresent())
             .toList();
     // With many machines down the cause is likely the network, and copying would fill the rest.
     if (down.isEmpty() || active.size() <= COPIES || 3 * down.size() > active.size() + 1) {
@@ -103,7 +103,7 @@ public final class CatalogLeader {
     long share = health.getBytes() * COPIES / active.size();
     Duration grace = LEAST_GRACE.plusSeconds(share / GRACE_BYTES_PER_SECOND);
     for (String node : down) {
-      Duration outage = roster.outage(node).orElse(Duration.ZERO);
+      Duration outage = roster.unfitFor(node).orElse(Duration.ZERO);
       if (outage.compareTo(grace) > 0 || outage.compareTo(MOST_GRACE) > 0) {
         String fault = roster.isUp(node) ? " has a failing disk." : " is silent.";
         LOG.log(System.Logger.Level.WARNING, node + fault + " Others now take its copies.");

@@ -131,14 +131,18 @@ public final class Roster {
         .toList();
   }
 
-  Duration silence(String node) {
+  private Duration silence(String node) {
     return since(node, Heard::listened);
   }
 
-  /** How long a node has been silent or without a working disk, if that makes it unfit by now. */
-  Optional<Duration> outage(String node) {
-    return Optional.of(since(node, Heard::soundAt))
-        .filter(time -> time.compareTo(scaled(DOWN_AFTER)) >= 0);
+  /** How long a node has been silent or without a working disk. */
+  Duration outage(String node) {
+    return since(node, Heard::soundAt);
+  }
+
+  /** The same, if that makes it unfit by now. */
+  Optional<Duration> unfitFor(String node) {
+    return Optional.of(outage(node)).filter(time -> time.compareTo(scaled(DOWN_AFTER)) >= 0);
   }
 
   private Duration since(String node, ToLongFunction<Heard> event) {

@@ -474,10 +474,12 @@ class StorageFaultTest {
     held.forEach(file -> assertEquals(3, bank.copies().get(file), file));
     String summary = bank.client.health().getSummary();
     assertTrue(summary.contains("three copies") && summary.contains("disks: " + sick), summary);
+    assertTrue(bank.bank().outage(sick).toSeconds() > 60, "a gateway would lose its seat");
 
     bank.disks.get(sick).full(false);
     bank.node(sick).watchDisk(() -> false);
     bank.sim.runFor(Duration.ofMinutes(2));
+    assertTrue(bank.bank().outage(sick).toSeconds() < 5);
     assertEquals(held, bank.disks.get(sick).names());
     bank.assertHolds(rows);
   }
