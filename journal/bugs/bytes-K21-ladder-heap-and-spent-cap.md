@@ -1,6 +1,6 @@
 # The ladder's heap has no bound, and a run can spend a cap in vain
 
-**Partly open:** a run that keeps no proofs for the next, such as a day's window, can spend a cap in vain. Others go on the next night (`ForecastTest.aCapThatFallsALittleShortIsNotSpentInVain`).
+**Partly open:** a run that keeps no proofs for the next, such as a day's window, can spend a cap in vain. Others go on the next night (`ForecastTest.aCapThatFallsALittleShortIsNotSpentInVain`). `norIsItByARunThatKeepsNoProofs` is expected to fail. [Some of the heap](solve-heap-is-not-all-counted.md) is still not counted.
 
 **Found by** a review of the manual against the promises, by a model.
 

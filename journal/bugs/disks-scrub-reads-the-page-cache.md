@@ -11,6 +11,6 @@ If the device's copy is bad and the cached one is sound, the scrub writes that a
 
 **Tests.** In `PieceStoreTest`, one case counts the bytes that the scrub's thread gets from the device while the file is mapped. Another has a disk whose device and cache differ.
 
-**What the first fix missed.** A tester of the fixes, a model, read that `BackupFolder` still checked a backup's files through the cache. It now reads the device too, which `BackupFolderTest` shows. [The Raft folder's scrub](raft-scrub-reads-the-page-cache.md) is still open.
+**What the first fix missed.** A tester of the fixes, a model, read that `BackupFolder` still checked a backup's files through the cache. It now reads the device too, which `BackupFolderTest` shows. [The Raft folder's scrub](raft-scrub-reads-the-page-cache.md) was fixed later.
 
 **Cost.** The slow scrub's 8 MB/s, and each piece that a peer fetches, now always come from the disk.

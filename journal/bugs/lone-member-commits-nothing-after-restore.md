@@ -8,6 +8,8 @@
 
 **Tried** Four more runs passed. A lone member that was paused for 15 s stepped down, and led again within 3 s. The fixes add no lock, but that doesn't rule them out.
 
+**No test** can be expected to fail, since nothing is known to bring it about. `BackupTest` takes the same steps in each run of CI.
+
 **Next time** Run with `-Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS`, and dump the node's threads while the loader waits.
 
 **Read since** The two listeners that run under the catalog's lock, `Uplink.moved` and `WriteTimer.observe`, take no lock whose holder waits for the catalog.

@@ -1,5 +1,7 @@
 # A leader with a fast clock skipped the night
 
+Open for a coordinator that is alone.
+
 **Found by** the nights tester, a model.
 
 **Showed as** both runs of 02:00 recorded as missed at 23:30, when a coordinator whose clock was 9 hours ahead was elected.

@@ -12,4 +12,4 @@
 
 **Tests** `NightsTest.anEarlierReleasesRerunIsItsNights` and `andSoIsItsMakeUp`, which failed first.
 
-**What stays** A night that failed before the upgrade has no number, so its make-up after the upgrade has only the allowance, unless a night is granted. Giving it a number afterwards would not stamp its earlier runs, and it could then have two caps. The upgrade's steps say to let the night finish.
+**Still open** A night that failed before the upgrade has no number, so its make-up after the upgrade has only the allowance, unless a night is granted. Giving it a number afterwards would not stamp its earlier runs, and it could then have two caps. The upgrade's steps say to let the night finish. `NightsTest.aNightThatFailedBeforeTheUpgradeHasTheRestOfItsCapAfterIt` is expected to fail.

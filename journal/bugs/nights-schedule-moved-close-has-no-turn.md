@@ -1,6 +1,6 @@
 # A night that is moved close to the last has no turn
 
-Open for a bank without the spare night, where it shares the last cap. [No safe fix exists](nights-late-make-up-shares-the-cap.md). The rest is as of 0.4.0.
+Open for a bank without the spare night, where it shares the last cap. [No safe fix exists](nights-late-make-up-shares-the-cap.md). `NightsTest.alsoWithoutTheSpareNight` stands for both. The rest is as of 0.4.0.
 
 **Found by** reading the rule of turns.
 

@@ -10,4 +10,4 @@
 
 **Test** `FormsPageTest.anUnconfirmedRevocationCanBeRepeatedAfterAReload`.
 
-Another tab still shows a plain "Revoked", which is true at the bank. Whoever revoked has had the warning, and the bank passes the revocation on by itself once it is linked. Telling all tabs would need a new call to the leading gateway, and was not built.
+**Still open** Another tab still shows a plain "Revoked", which is true at the bank. Whoever revoked has had the warning, and the bank passes the revocation on by itself once it is linked. Telling all tabs would need a new call to the leading gateway, and was not built. `CasesPageTest.everyTabShowsThatARevocationIsNotConfirmed` is expected to fail.

@@ -12,4 +12,4 @@ In JSON they still can, since an entry often has both a name and an address. Sha
 
 **Tests:** `ManifestsTest.aFileOfAnyNameIsMissed` and the three after it, `FoldersTest.aDateIsNoTransactionsNumber`.
 
-**Cost:** A Hive transaction past ten million whose number reads as a date is not known by its folder's name.
+**Still open:** A Hive transaction past ten million whose number reads as a date is not known by its folder's name, so the table's old rows can load. Refusing such names would refuse the far commoner folders that are named by dates. `FoldersTest.aTransactionWhoseNumberReadsAsADateIsRefusedToo` is expected to fail.

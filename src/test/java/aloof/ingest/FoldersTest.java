@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +128,13 @@ class FoldersTest {
   void aDateIsNoTransactionsNumber(String name) throws IOException {
     write(name, ROW);
     assertEquals(1, Scanned.of(AB, dir).rows.size());
+  }
+
+  @Test
+  @KnownBug("sources-listed-file-not-missed")
+  void aTransactionWhoseNumberReadsAsADateIsRefusedToo() throws IOException {
+    write("base_20260101/000000_0", ROW);
+    assertRefused("transactional Hive", () -> Scanned.of(AB, dir));
   }
 
   /** With the checksums that Hadoop writes for no bytes. */

@@ -10,7 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import aloof.ingest.sql.Database;
 import aloof.ingest.sql.SqlSource;
 import aloof.ingest.sql.SqlTable;
+import aloof.ingest.table.RowBlock;
 import aloof.model.Unavailable;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -505,6 +507,22 @@ class PostgresTest extends ServerCases {
       var reading = across(refill, () -> opened.read(new TreeSet<>(List.of(0))).toList());
       assertInstanceOf(
           Unavailable.class, assertThrows(CompletionException.class, reading::join).getCause());
+    }
+  }
+
+  @Test
+  @KnownBug("sources-refilled-foreign-table-loads-in-part")
+  void alsoIfARefillHasEmptiedTheFirstCountToo() throws Exception {
+    partlyForeign();
+    String refill = "TRUNCATE t; INSERT INTO t VALUES (1, 1, 1, 2), (2, 2, 1, 2)";
+    var source = new SqlSource(TestDatabase.at(database.url()), query, SqlSource.Feed.NONE);
+    try (var opened = across(refill, () -> new SqlTable(source, "id")).join()) {
+      var reading =
+          across(
+              refill, () -> opened.read(new TreeSet<>(List.of(0))).mapToInt(RowBlock::rows).sum());
+      if (reading.handle((_, failure) -> failure == null).join()) {
+        assertEquals(3, reading.join());
+      }
     }
   }
 

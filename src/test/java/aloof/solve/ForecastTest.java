@@ -15,6 +15,7 @@ import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,6 +128,21 @@ class ForecastTest {
                 Question.newBuilder().setTop(100).setNeighbors(50),
                 0.8,
                 2));
+  }
+
+  @Test
+  @KnownBug("bytes-K21-ladder-heap-and-spent-cap")
+  void norIsItByARunThatKeepsNoProofs() {
+    inOrders(
+        1,
+        threads -> {
+          var consortium = generated("uniform", 3000, false, threads);
+          consortium.cap = Long.MAX_VALUE;
+          var _ = run(consortium).list();
+          consortium.cap = consortium.mostDisclosed() * 4L / 5;
+          String reason = reason(run(consortium));
+          assertTrue(reason.contains("can't settle them"), reason);
+        });
   }
 
   @ParameterizedTest

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -355,5 +357,18 @@ class CasesPageTest {
     cluster.local().start("bank-02-node-01");
     JsonNode loads = cluster.run("loads", "--bank", "bank-02", "--json").json().path("loads");
     assertTrue(loads.required(0).required("confirmed").asBoolean());
+  }
+
+  @Test
+  @Order(5)
+  @KnownBug("pages-unconfirmed-revocation-forgotten")
+  void everyTabShowsThatARevocationIsNotConfirmed() {
+    cluster.kill("coordinator-1", "coordinator-2", "coordinator-3");
+    String id = admin.issue("Lee", "analyst").get("/v1/me").ok().at("/account/id").asString();
+    // It holds at once, but is answered only after half a minute.
+    var _ = CompletableFuture.runAsync(() -> admin.send("DELETE", "/v1/tokens/" + id, ""));
+    visit("access");
+    browser.shows("#tokens tr", "Lee", "Revoked");
+    assertTrue(browser.texts("#tokens").getFirst().contains("Not confirmed"), "a plain Revoked");
   }
 }

@@ -379,6 +379,15 @@ class NightsTest {
     assertEquals(CAP, after(23, "schedule", full(), CAP));
   }
 
+  @Test
+  @KnownBug("nights-old-reruns-cost-the-first-night")
+  void aNightThatFailedBeforeTheUpgradeHasTheRestOfItsCapAfterIt() {
+    long night = unstamped("schedule", full().setSnapshot(50));
+    bank.end(night, 70, 0);
+    upgradeAfter(night);
+    assertEquals(30, after(1, "operator", full().setSnapshot(50), CAP));
+  }
+
   /** A run as release 0.4.0 recorded it. */
   private long unstamped(String askedBy, Question.Builder question) {
     long run = ask(askedBy, question);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Score;
 import aloof.solve.protocol.NearPoints;
+import aloof.testing.KnownBug;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -91,5 +92,16 @@ class RegionSearchTest {
     NearPoints points = new NearPoints();
     nominees.forEach(nominee -> points.add(nominee, points.size()));
     nominees.forEach(nominee -> assertNotNull(points.nearest(near(nominee, 0.5), 6, 6)));
+  }
+
+  @Test
+  @KnownBug("solve-member-misses-its-nominee")
+  void norDoesOneInHundredsOfThousands() {
+    List<double[]> nominees = centers(5000);
+    NearPoints points = new NearPoints();
+    nominees.forEach(nominee -> points.add(nominee, points.size()));
+    for (int member = 0; member < 100; member++) {
+      nominees.forEach(nominee -> assertNotNull(points.nearest(near(nominee, 0.5), 6, 6)));
+    }
   }
 }

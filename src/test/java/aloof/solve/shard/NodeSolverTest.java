@@ -28,6 +28,7 @@ import aloof.solve.protocol.RunScheduler;
 import aloof.solve.region.Region;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -104,17 +105,19 @@ class NodeSolverTest {
   /** On the schedule's shard, the neighbors that its run keeps make the others smaller. */
   private int asideShard = 1;
 
-  private static LiveRows rows(String name) {
+  private int features = 1;
+
+  private LiveRows rows(String name) {
     return new LiveRows(
         MemoryRows.of(
             name,
-            1,
+            features,
             LongStream.range(0, RECORDS).toArray(),
-            IntStream.range(0, RECORDS).asDoubleStream().toArray()),
+            IntStream.range(0, RECORDS * features).asDoubleStream().toArray()),
         new BitSet());
   }
 
-  private static ShardRequest.Builder request(long run) {
+  private ShardRequest.Builder request(long run) {
     return ShardRequest.newBuilder()
         .setQuestion(
             Question.newBuilder()
@@ -122,7 +125,7 @@ class NodeSolverTest {
                 .setMethod(Question.Method.CLASSIC)
                 .setTop(1)
                 .setNeighbors(K)
-                .setSchema(Schema.numbered(1, false).toMessage()));
+                .setSchema(Schema.numbered(features, false).toMessage()));
   }
 
   private void peek(long run, int partition, long attempt) {
@@ -159,6 +162,14 @@ class NodeSolverTest {
     climb(1, false);
     var _ = node.handle(request(1).setForget(true).build());
     climb(65, false);
+  }
+
+  /** At a byte a value, the index alone is larger than this node's heap. */
+  @Test
+  @KnownBug("solve-heap-is-not-all-counted")
+  void soDoesAnIndexOnTheHeap() {
+    features = 400;
+    assertThrows(Refusal.class, () -> climb(1, false));
   }
 
   @Test

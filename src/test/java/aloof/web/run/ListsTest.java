@@ -316,6 +316,13 @@ class ListsTest {
         between.getFirst(),
         http.get(down.replace("review", "next") + "dropped").ok().at("/row/id").asString());
     assertEquals(0, http.get(down + "dropped&bank=" + third.bank()).ok().path("total").asInt());
+
+    // Its place in the own list is this run's, and the filter gives the score that goes with it.
+    JsonNode dropped = http.get(down + "dropped").ok().at("/rows/0");
+    JsonNode own = http.get(down + "all&bank=" + third.bank()).ok().path("rows");
+    JsonNode kept = own.path(dropped.required("bankRank").asInt() - 1);
+    assertEquals(dropped.path("id"), kept.path("id"));
+    assertEquals(third.score(), kept.required("score").asDouble());
   }
 
   @Test
