@@ -3,7 +3,7 @@
 Models listed every loss, wrong answer, leak, crash or hang that the journal and the manual of 0.5.0 admitted. A second reader, a model that wrote none of the product before, gives each outcome here.
 It read the code of the fixes and of the limits, and ran nothing for this table. Leads without a cause rest on the journal alone.
 
-**Meant** is a behavior that the manual states, and that follows from a setting, a fixed bound or the method. **Open** includes leads that nobody has shown.
+**Meant** is a behavior that the manual states, and that follows from a setting, a fixed bound or the method. **Open** includes leads that nobody has shown. [The last section](#open-without-a-test) has what is open and has no test.
 
 | What was admitted | Outcome |
 |---|---|
@@ -41,7 +41,7 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | An id that changes under the row's own `updated_at` leaves the old record | [Fixed](bugs/feeds-changed-id-leaves-old-record.md) by a refusal, if an earlier load stored the record. No safe fix if its last version is in the same load |
 | A file that ends between an update's images deletes the record | [Fixed](bugs/chase-file-cut-between-images-deletes-record.md). [No safe fix](bugs/loads-record-is-gone-between-an-updates-halves.md) for halves that aren't marked |
 | `--completes` can't see a replica's lag, a proxy's filter or another driver's hidden rows | [No safe fix](leads-of-loads.md) but `--expect-rows`. What it can see refuses the day |
-| A foreign table that is refilled can load in part | [Open](known-sources.md#hidden-rows), and not shown. It draws a note, and completes no day |
+| A foreign table that is refilled can load in part | [Open](bugs/sources-refilled-foreign-table-loads-in-part.md), and now shown. It draws a note, and completes no day |
 | `--changes versioned` misses a change under an old watermark, or after a return to an earlier query | Meant. The option says that there is none, and the default sees both |
 | A row that the database deletes stays. One whose watermark falls is taken | Meant: a feed copies what its query shows. A lagging log of deletions is [fixed](bugs/chase-lagging-deletion-log-deletes-reload.md) |
 | A feed whose last load before 0.5.0 saw half its table can revive records | [No safe fix](what-a-feed-cannot-know.md). The changelog now says so |
@@ -49,7 +49,7 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | A Zstandard window can need 2 GiB | Meant. It lies outside the heap, and a larger one is refused |
 | Checksums are not compared, and a JSON manifest takes two paths for one | [Both](bugs/chase-checksum-list-misses-cut-file.md) [fixed](bugs/chase-json-manifest-misses-namesake.md) |
 | Earlier jobs' files beside a `_SUCCESS`, or a duration that its file doesn't mark, load | [No safe fix](known-sources.md): a sound append and a sound integer look the same |
-| A Hive transaction past ten million whose number reads as a date is not known by its name | [No safe fix](bugs/sources-listed-file-not-missed.md) by that name |
+| A Hive transaction past ten million whose number reads as a date is not known by its name | [Open](bugs/sources-listed-file-not-missed.md), with no safe fix by that name |
 | New bad rows hide behind deleted ones | [Fixed](bugs/chase-new-rejects-hide-behind-old.md) |
 | Wrong units load in one file of many, or after such records were deleted | [Both](bugs/chase-one-file-in-cents-fills-list.md) [fixed](bugs/chase-deleted-cents-disarm-unit-check.md) |
 | Wrong units load under a factor of 20, or with under 100 values | [No safe fix](wrong-units.md#what-it-misses): a peak day moves as far. From eightfold they draw a warning |
@@ -59,21 +59,21 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | An expiry reported 0 in two passes of its script | [Disproved](scripts-of-0.5.0.md#the-counts): the script's undo came after the expiry, so 0 was true |
 | **Nights and the solver** | |
 | A lone coordinator with a fast clock skips a night | [Open](bugs/nights-failover-to-fast-clock-skips-night.md). It could ask the banks: [see below](#the-arguments-read-again) |
-| A run that keeps no proofs can spend a cap and give no list | [No safe fix](bugs/bytes-K21-ladder-heap-and-spent-cap.md) |
+| A run that keeps no proofs can spend a cap and give no list | [Open](bugs/bytes-K21-ladder-heap-and-spent-cap.md), with no safe fix |
 | Scores without a long tail get no list | No safe fix. An exact list would need most records to leave |
 | A run failed after a change of the leader, and other orders of messages might too | [Fixed](bugs/solve-late-confirmation-stalls-run.md) for the order that was seen. Others are open, and not shown |
-| An index on the heap is not counted, and a million candidates end a small node | [Open](leads-of-the-core.md) |
+| An index on the heap is not counted, and a million candidates end a small node | [Open](bugs/solve-heap-is-not-all-counted.md) |
 | A floor that is far too low has each night refused | [Disproved](leads-of-the-core.md) by `LowFloorTest` |
 | A failover leaves bytes uncounted | [No safe fix](bytes-at-least.md). The run says so |
-| Without the spare night, a late night leaves the next only the rest of a cap. So do the reruns before an upgrade from 0.4.0 | [No safe fix](bugs/nights-late-make-up-shares-the-cap.md) for the first: the bank's limit comes before a list. The second is [fixed](bugs/nights-old-reruns-cost-the-first-night.md) |
+| Without the spare night, a late night leaves the next only the rest of a cap. So do the reruns before an upgrade from 0.4.0 | The first is [open](bugs/nights-late-make-up-shares-the-cap.md), with no safe fix: the bank's limit comes before a list. The second is [fixed](bugs/nights-old-reruns-cost-the-first-night.md), but a night that failed under 0.4.0 still needs a grant |
 | A record that is loaded after its night is in no later day's window | Meant. `--wait-until` waits for it, and the list names a late feed |
-| One member of a tight group in 10,000 leaves for nothing, and a full region offers more than it must | [Open](dropping-candidates.md#members-that-miss-their-nominee). Both stay within the cap |
+| One member of a tight group in 10,000 leaves for nothing, and a full region offers more than it must | The first is [open](bugs/solve-member-misses-its-nominee.md). The second is meant: a region's size is fixed, and it [offers more only when it must](night-accounts.md#leads). Both stay within the cap |
 | Groups that go first late leave members without a proof | [Open](floors-and-wide-groups.md), and seen only under a change that was taken back |
 | A negative zero that an earlier release logged is new once more | [Open](bugs/limits-negative-zero-is-new-again.md). It only holds more back, and once |
 | After a change of schema a run can't ask for earlier candidates. Five questions age their own proofs | Disproved [by reading](leads-of-the-core.md) |
 | A provisional run on very many grouped records may end at the allowance | [Meant](provisional-lists.md), and not measured. It names the auditors' command |
 | A `classic` run in small batches, and one with a full region, each once passed a trial's deadline | Open, and probably only slow. Like runs [ended in 112 s](trials-of-sealing.md) and [162 s](scripts-of-0.5.0.md#the-counts) |
-| Each run walks a month of history | Open, and not measured. It costs only time |
+| Each run walks a month of history | No fault, [by reading](leads-of-the-core.md). It costs only time, which was not measured |
 | Some explanations took 25 s under 200 analysts | [Open](batched-scores.md), and not tried again. [A storm of searches](bugs/strain-fifth-list-starts-search-storm.md) that would fit is fixed |
 | **What leaves, and who is trusted** | |
 | Candidates leave with all their values, and a small bank's default cap exceeds its records | Meant: that is the method, and auditors can lower the cap |
@@ -120,3 +120,28 @@ The second reader tried to refute each argument that a limit has no safe fix. Al
 | A late night without the spare leaves the next the rest of a cap | Let the next borrow from the one after | Holds. That is the spare night, which the bank's auditors have not agreed to |
 | A cold rerun needs records that the warm night didn't | | Holds. That is what `--cold` asks for |
 | A late row fetches the whole table | Sum the rows by ranges in the database | **Refuted:** 0.5.0 [does so](settled-ranges.md) |
+
+## Open without a test
+
+Each open bug has words in the README's known issues, and a test whose `@KnownBug` names its file. These are the exceptions.
+
+| In the README | Why it has no test |
+|---|---|
+| [A restored bank of one machine committed nothing](bugs/lone-member-commits-nothing-after-restore.md) | Nothing is known to bring it about |
+| [Loaders of a bank of 200 on one host](bugs/bank-of-200.md) | It needs 400 processes, and depends on their share of the CPU |
+| [A million candidates, or very many snapshots](bugs/solve-heap-is-not-all-counted.md) | Only a process that runs out of heap shows them. The index on the heap has a test |
+| [A load that died under 0.5.0](bugs/loads-dead-load-is-not-resumed-after-the-upgrade.md) | It needs that release's folders from the middle of a load |
+
+The README doesn't list the following one by one. A test that must fail needs a case that does, and for most of them nobody has one.
+
+| Lead | State |
+|---|---|
+| Other orders of messages may stall a run after a failover | Not shown in about 1,000 seeds |
+| With 64 runs at once, the coordinators "don't lead" | Seen once on an overloaded machine |
+| Groups that go first late leave members without a proof | Seen only under a change that was taken back |
+| Two runs passed a trial's deadline, and some explanations took 25 s | Slowness under load, which no deterministic test shows |
+| Typing through an input method while keys wait | Not tried |
+| A negative zero that an earlier release logged is new once more | It counts a record once too often, and never too seldom. No fix is possible, since the log has only a digest |
+| [Reading a Raft snapshot makes three copies](bugs/raft-snapshot-copies-the-state.md) | It costs memory, and no process was seen to end of it |
+
+What has no safe fix because a sound source, a restart or an honest member looks just the same is among the README's limits.

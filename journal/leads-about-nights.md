@@ -14,10 +14,11 @@ Testers, who were models, reasoned these from the code of 0.5.0. "Failed first" 
 | The advice for a lost own list names a snapshot that is gone | The advice now also names a new snapshot. That list can't be made again |
 | `aloof retention 3m` retires everything | Fixed: refused, as for `expire --keep`. `MissingRecordsTest` |
 | `run --question NAME` makes up a `classic` night by the ladder | Fixed: it takes the schedule's method unless one is given. `MissingRecordsTest` |
-| A change of the clocks can put a schedule's fourth edge in one day | [Fixed](bugs/clock-change-gives-a-fourth-edge.md), but for a rolling `neighbors-before` |
+| A change of the clocks can put a schedule's fourth edge in one day | [Fixed](bugs/clock-change-gives-a-fourth-edge.md), but for a rolling `neighbors-before` and some windows of minutes |
+| An edge that moves to midnight stretches a `last=6h` past the agreed window | [Fixed](bugs/moved-edge-stretches-a-window.md) |
 | A first `full` goes on drawing from other banks once one is at its cap | Meant: those records leave proofs, from which the next night goes on. Not changed |
 | Without the spare night, a night within 12 hours of a late make-up has only the rest of a cap | [No safe fix exists](bugs/nights-late-make-up-shares-the-cap.md) |
-| After an upgrade from 0.4.0, the last day's reruns count against the first night | [Fixed](bugs/nights-old-reruns-cost-the-first-night.md) |
+| After an upgrade from 0.4.0, the last day's reruns count against the first night | [Fixed](bugs/nights-old-reruns-cost-the-first-night.md). Open for a night that failed before the upgrade |
 
 ## The simulation's count of caps
 

@@ -22,7 +22,7 @@ Testers that were models left these without a script. A model read the code for 
 | An emptied, unlinked bank takes a restore from a revoked backup key | [Fixed](bugs/emptied-bank-takes-revoked-backup-key.md) |
 | A drill's run fails under a tight budget or cap of the backup | Shown: a cap of 900 ends a list of 1,000, and says so. That is the policy at work, and the manual now says to raise it in the drill |
 | `drill --hosts` | Run with one coordinator and three nodes. It restored all 3,000 records, with three copies, and its run committed under the default policy |
-| A gateway whose disk fails keeps its seat past `takeover_seconds` | Open, by reading. Only a silent or retired one is replaced, as the manual says, and status names the disk. A standby could take over as it does for its records, but that came too late to be tested |
+| A gateway whose disk fails keeps its seat past `takeover_seconds` | [Fixed](bugs/gateway-with-failing-disk-keeps-its-seat.md) |
 | `aloof compact` doesn't name the machine on which it fails | Fixed: `ErasureTest` |
 | `aloof revoke --certificate` says that an HTTPS certificate "has no role" | Fixed: it names the machine's certificate. `KeyIssuerTest` |
 

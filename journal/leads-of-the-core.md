@@ -12,12 +12,12 @@ Models had read these in the code or seen them once, or had called these tests w
 | An audit's rounds ignore `per-bank` | [Fixed](bugs/solve-audit-takes-a-round-a-record.md) |
 | An idle run is dropped without its end | [Fixed](bugs/solve-idle-run-computes-on.md) |
 | An anchor keeps an erased record | [Fixed earlier](bugs/anchor-keeps-erased-values.md) |
-| No forecast for a small top | [No safe fix](bugs/solve-small-top-has-no-forecast.md): a bolder one gives up runs that fit |
+| No forecast for a small top | [Open](bugs/solve-small-top-has-no-forecast.md), with no safe fix: a bolder one gives up runs that fit |
 | With 64 runs at once, the coordinators "don't lead" | Open. Seen once on an overloaded machine, and not tried again |
 | Other orders of messages may stall a run after a failover | Open, and not shown in about 1,000 further seeds. By reading, a shard must start anew during the check that makes up for a late confirmation, and the old leader's confirmation must then reach it too. A bank that went on asking until its next pass would close that, and was not tried |
 | A floor that is far too low has each night refused | Disproved for one node of 256 MB, with 600,000 records of 4 features and 400,000 of 16, whose scores had grown 64 times: `LowFloorTest` |
-| An index on the heap is not counted | Open, and not shown. Counting it would refuse runs that now fit, unless a build could wait for room |
-| A million candidates fill a small heap | Open, and not tried again. A node counts them and refuses the run, but its count errs low. The coordinator has no limit. The manual gives the size |
+| An index on the heap is not counted | [Open](bugs/solve-heap-is-not-all-counted.md), and now shown. Counting it would refuse runs that now fit, unless a build could wait for room |
+| A million candidates fill a small heap | [Open](bugs/solve-heap-is-not-all-counted.md), and not tried again. A node counts them and refuses the run, but its count errs low. The coordinator has no limit. The manual gives the size |
 | Groups that go first late leave members without a proof | Open, and not tried. It showed only under a change that was taken back, and no list is wrong |
 | After a change of schema a run can't ask for earlier candidates | No fault, by reading. Distances differ, so it is a first run, and goes on the next night if it meets a cap |
 | Five questions age their own proofs | Disproved by reading: `ProofTable.aged` counts newer snapshots, not runs |
@@ -40,7 +40,7 @@ Models had read these in the code or seen them once, or had called these tests w
 | A snapshot copies all verdicts three times | [Fixed](bugs/raft-snapshot-copies-the-state.md) for writes and scrubs |
 | Nine open lists start a storm of fetches | [Fixed earlier](bugs/strain-fifth-list-starts-search-storm.md) |
 | Mappings at the kernel's real limit | [Fixed earlier](bugs/strain-pieces-use-up-mappings.md), and still not run at that limit |
-| Heap grows with snapshots times partitions | Open. Each piece still takes a few KB, and the limit of 10,000 snapshots is the only bound |
+| Heap grows with snapshots times partitions | [Open](bugs/solve-heap-is-not-all-counted.md). Each piece still takes a few KB, and the limit of 10,000 snapshots is the only bound |
 | Eight questions of top 100,000 fill a gateway | Changed earlier: a group's runs take turns. Not run again |
 | 60 machines with many loaders and faults, an upload near 1 GiB, huge folders and rows | Not run |
 | **Tests** | |

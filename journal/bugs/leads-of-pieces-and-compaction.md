@@ -15,4 +15,4 @@ Two other designs for the journal were dropped. Refusing a replacement until the
 
 **Cost.** A replay of the journal reads its files from the device.
 
-See also [the full bank](full-bank-without-a-spent-piece.md), and [pieces of format 2](disks-misplaced-block-changes-the-list.md), which stay open.
+See also [the full bank](full-bank-without-a-spent-piece.md), and [pieces of format 2](disks-misplaced-block-changes-the-list.md), which were fixed later.

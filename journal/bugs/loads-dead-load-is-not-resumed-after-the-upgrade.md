@@ -4,8 +4,8 @@ Open. **Found by** a model, by reading.
 
 **Shows as** a repeat that sends all its pieces again. The dead load's copy stays for its day, or until `aloof loads --abort`. Nothing is lost or stored twice.
 
-**Cause** Pieces of format 3 have other names, so the repeat finds none of the old ones. Without `--key` it is a new load beside the dead one.
+**Cause** Pieces of format 3 have other names, so the repeat finds none of the old ones. Without `--key` it is also a new load beside the dead one, since its kept key is found by the load's options, and those have new fields.
 
 **Why it stays** It happens once, and ending unfinished loads unasked would end running ones too. The upgrade's steps end them, and `compact --end-undo` names them.
 
-**No cheap test** It needs a bank and a loader's folder that release 0.5.0 left in mid-load. The fixtures of `UpgradeTest` have no loader's folder of that kind, and each case there starts a cluster. Comparing a piece's name with an old one would only restate the format.
+**No cheap test** It needs a bank and a loader's folder that release 0.5.0 left in mid-load. That would be a new fixture, and one more cluster in `UpgradeTest`. Comparing a piece's name with an old one would only restate the format.
