@@ -8,7 +8,7 @@
 
 **Fix** For a beginning, the second of the two moves forward to the next midnight. A window that would then be empty still begins earlier, but stays within one hour, which is the least that a bank can agree to.
 
-**Test** `NightlyTest.anEdgeThatMovesToMidnightStretchesNoWindow` failed first for 1, 6 and 12 hours. `WindowEdgesTest` shows that banks still answer.
+**Test** `NightlyTest.anEdgeThatMovesToMidnightStretchesNoWindow` failed first for 1, 6 and 12 hours. `WindowEdgesTest` shows that banks still answer. A throwaway sweep of 1,920 schedules, in five zones and around their changes of the clocks, found no window stretched past its hours and no gap. Only 15 kept a fourth edge, all with a window of minutes, which is the known case.
 
 **Cost** Once a year such a window is up to an hour shorter. Its question skips most of each day anyway, or overlaps the night before.
 
