@@ -8,18 +8,37 @@ import aloof.storage.catalog.Grounds;
 import aloof.storage.piece.Piece;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gathers a load's {@link Grounds} from what compaction keeps of each change for its undo. */
 final class GroundsFinder {
+  /** An offered row's id, and the position of an expiry. */
+  private record Meeting(int offered, long expiry) {}
+
+  /** A version that was stored before that expiry. */
+  private record Candidate(long origin, boolean covered) {}
+
+  private static final BinaryOperator<Candidate> NEWER =
+      BinaryOperator.maxBy(
+          Comparator.comparingLong(Candidate::origin).thenComparing(Candidate::covered));
+
   private final CatalogView view;
   private final Set<Long> positions = new TreeSet<>();
   private final BitSet rows = new BitSet();
+
+  /** Only an id's last version before an expiry can have fallen to it. */
+  private final Map<Meeting, Candidate> last = new HashMap<>();
 
   GroundsFinder(CatalogView view) {
     this.view = view;
@@ -35,7 +54,7 @@ final class GroundsFinder {
     Supplier<long[]> origins = Suppliers.memoize(listed::origins);
     List<RowExpiry> expiries =
         view.head().getExpiriesList().stream()
-            .filter(expiry -> !piece.stamps() && !piece.tombstones())
+            .filter(expiry -> !piece.stamps())
             .filter(expiry -> Catalog.isUndoable(expiry, view.head()))
             .filter(expiry -> expiry.getPosition() > listed.ref().getPosition())
             .toList();
@@ -44,27 +63,31 @@ final class GroundsFinder {
         (offered, row) -> {
           long origin = origins.get()[row];
           if (origin >= view.undoableFrom() && counts.test(origin)) {
-            add(offered, origin);
+            rows.set(offered);
+            positions.add(origin);
           }
           for (RowExpiry expiry : expiries) {
-            if (expiry.getBeforeMillis() > piece.time(row)) {
-              add(offered, expiry.getPosition());
-            }
+            boolean covered = !piece.tombstones() && expiry.getBeforeMillis() > piece.time(row);
+            last.merge(
+                new Meeting(offered, expiry.getPosition()), new Candidate(origin, covered), NEWER);
           }
         });
   }
 
-  private void add(int offered, long position) {
-    rows.set(offered);
-    positions.add(position);
+  private Stream<Meeting> expired() {
+    return last.entrySet().stream()
+        .filter(each -> each.getValue().covered())
+        .map(Map.Entry::getKey);
   }
 
   /** The offered rows that have any grounds. */
   IntStream rows() {
-    return rows.stream();
+    return IntStream.concat(rows.stream(), expired().mapToInt(Meeting::offered)).distinct();
   }
 
   LoadGrounds found() {
-    return Grounds.of(positions);
+    return Grounds.of(
+        Stream.concat(positions.stream(), expired().map(Meeting::expiry))
+            .collect(Collectors.toSet()));
   }
 }

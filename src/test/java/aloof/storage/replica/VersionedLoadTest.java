@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who wins between a versioned row and what a bank has. A row's event time is its id. */
@@ -362,6 +363,34 @@ class VersionedLoadTest {
     undo(later);
     byHand.forEach(this::undo);
     assertHolds(Map.of(1, 0, 2, 0, 3, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butAnExpiryIsUndoneIfTheRowWasReplacedBeforeIt(boolean compacts) {
+    feed(put(1, 5, 0), put(2, 5, 0), put(3, 5, 0));
+    LoadReceipt correction = correct(1, 9);
+    erase(3);
+    LoadReceipt expiry = bank.client.expire(Instant.ofEpochMilli(4));
+    if (compacts) {
+      bank.client.compact();
+    }
+    LoadReceipt later = feed(put(1, 5, 1), put(3, 5, 1));
+    undo(expiry);
+    assertHinders(later, correction);
+    assertHolds(Map.of(1, 9, 2, 0));
+  }
+
+  @Test
+  void unlessThatReplacementWasUndone() {
+    feed(put(1, 5, 0), put(2, 5, 0));
+    LoadReceipt correction = correct(1, 9);
+    LoadReceipt expiry = bank.client.expire(Instant.ofEpochMilli(4));
+    LoadReceipt undo = undo(correction);
+    LoadReceipt later = feed(put(1, 5, 1));
+    assertThrows(Refusal.class, () -> undo(expiry));
+    assertHinders(later, undo);
+    assertHolds(Map.of());
   }
 
   @Test
