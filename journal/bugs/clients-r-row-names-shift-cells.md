@@ -10,8 +10,10 @@
 
 **Test** `CsvLinesTest.rowNamesDoNotPassForATrailingSeparator`, `DeletionFileTest` and `RareSpellingsTest.rQuotesItsRowNamesAndNoNumber`, which failed before the fix.
 
-**Later** Without quotes, and with a feature as the empty last column, the file was still misread. It is now refused if its shifted ids all differ, and either the schema lets that feature be empty or the first field counts ten or more rows from 1. The two tests after the expected failure in `RareSpellingsTest` show it.
+**Later** Without quotes, and with a feature as the empty last column, the file was still misread. It is now refused if its shifted ids all differ, and either the schema lets that feature be empty or the first field counts ten or more rows from 1. The last two tests of `RareSpellingsTest` show it.
 
-**Cost** A file with trailing separators is refused if it makes sense both ways, as when its ids count from 1 and its first feature has only different integers.
+**Later still** A short, filtered or sorted file is refused too if its ids are serial: they have four digits or more, and keep one distance from the row names. Names may begin at 0, as those of pandas do. `RareSpellingsTest.rowNamesWithoutQuotesAreSeenBeforeAnEmptyFeature`, until then a known bug, and `TrailingSeparatorsTest.serialIdsKeepTheirDistanceFromTheRowNames` failed before.
 
-**Open** for fewer than ten rows, or row names that a filter or a sort has left, if the schema forbids the empty feature. Such a file is a valid load only as one with trailing separators, whose very bytes it has. Refusing it would refuse those.
+**Cost** A file with trailing separators that makes sense both ways [needs an option](trailing-separator-taken-for-row-names.md).
+
+**Open** for other ids, if the schema forbids the empty feature and the names don't count ten rows from 1. Such a file has the very bytes of any short one with trailing separators and an integer as its first feature, and is a valid load only as that. Refusing it would refuse those. `TrailingSeparatorsTest.aFewRowNamesAreSeenBeforeOtherIdsToo` is expected to fail.

@@ -29,6 +29,7 @@ const TEXTS = {
 const FLAGS = {
   multiline: 'Multiline fields',
   singleHeader: 'Single header',
+  trailingSeparator: 'Trailing separator',
   verbatimIds: 'Verbatim ids',
   strict: 'Refuse on a warning',
   acceptDrift: 'Accept drift',
@@ -169,7 +170,10 @@ export function Uploader({ listed }: { listed?: Schemas['Loads'] }) {
         />
         {sent === null && <UnansweredUploads loads={loads} />}
       </div>
-      <Hint>All or nothing, up to 1 GiB. An id that is already stored is replaced.</Hint>
+      <Hint>
+        All or nothing, up to 1 GiB. An id that is already stored is replaced. A deletion reads its versions in the time
+        format, unless the time column is another.
+      </Hint>
     </Card>
   );
 }

@@ -63,8 +63,13 @@ async function send(file: File, purpose: Purpose, options: ReadOptions, seen?: s
     return call('POST /v1/loads', { query: { ...options, dryRun: true }, body: file }, { onSent });
   const { name } = file;
   const { idColumn, decimal, encoding, verbatimIds, multiline, quote, singleHeader, idPattern, expectRows } = options;
-  const { versionColumn, opColumn, versionScope } = options;
-  const declared = { multiline, quote, singleHeader, idPattern, expectRows, versionColumn, opColumn, versionScope };
+  const { trailingSeparator, versionColumn, opColumn, versionScope } = options;
+  const declared = { multiline, quote, singleHeader, trailingSeparator, idPattern, expectRows };
+  // A deletion's format is that of its versions, and the form's may be another column's.
+  const timeColumn = options.timeColumn || versionColumn;
+  const timeFormat =
+    versionColumn && timeColumn?.toLowerCase() === versionColumn.toLowerCase() ? options.timeFormat : '';
+  const versions = { versionColumn, opColumn, versionScope, timeFormat };
   const etag = seen ?? (await call('GET /v1/loads', { query: { limit: 1 } })).etag;
   const { result } = await loading.once(
     { purpose, name, size: file.size, options },
@@ -73,7 +78,7 @@ async function send(file: File, purpose: Purpose, options: ReadOptions, seen?: s
         ? call('POST /v1/loads', { query: { ...options, key, name }, body: file }, { onSent, ifMatch })
         : call(
             'POST /v1/deletions',
-            { query: { idColumn, decimal, encoding, verbatimIds, ...declared, key, name }, body: file },
+            { query: { idColumn, decimal, encoding, verbatimIds, ...declared, ...versions, key, name }, body: file },
             { onSent, ifMatch },
           ),
     etag,

@@ -75,8 +75,8 @@ record ChangeColumns(
             .toList();
     return new ChangeColumns(
         version,
-        isTime ? times::asVersion : times::asOtherVersion,
-        isTime ? _ -> false : times::isUnsortedDate,
+        delete ? times::asDeletionsVersion : isTime ? times::asVersion : times::asOtherVersion,
+        delete || isTime ? _ -> false : times::isUnsortedDate,
         op,
         update,
         Operations.marksUpdates(opName),

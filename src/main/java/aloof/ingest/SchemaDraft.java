@@ -125,7 +125,14 @@ public final class SchemaDraft {
     Declared declared = given.declared();
     ReadOptions options =
         given.with(
-            new Declared(multiline, unquoted, true, declared.idPattern(), declared.rows(), null));
+            new Declared(
+                multiline,
+                unquoted,
+                true,
+                declared.trailingSeparator(),
+                declared.idPattern(),
+                declared.rows(),
+                null));
     var draft = new SchemaDraft();
     var expected = new Expected(options, false, List.of(), List.of(), List.of(), List.of());
     for (Iterator<Path> rest = files.iterator(); draft.wantsMore() && rest.hasNext(); ) {

@@ -9,7 +9,6 @@ import aloof.ingest.table.Operations;
 import aloof.model.Schema;
 import aloof.model.Transform;
 import aloof.storage.piece.Operation;
-import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +78,6 @@ class RareSpellingsTest {
   }
 
   @Test
-  @KnownBug("clients-r-row-names-shift-cells")
   void rowNamesWithoutQuotesAreSeenBeforeAnEmptyFeature(@TempDir Path dir) throws IOException {
     Path file = Files.writeString(dir.resolve("a.csv"), "id,a,b\n1,1001,1.5,\n2,1002,3,\n");
     Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));
@@ -103,7 +101,7 @@ class RareSpellingsTest {
         Files.writeString(
             dir.resolve("a.csv"),
             IntStream.range(0, 10)
-                .mapToObj(row -> (first + row) + "," + (1000 + row / repeats) + ",1.5,\n")
+                .mapToObj(row -> (first + row) + "," + (1000 + row / repeats * 7) + ",1.5,\n")
                 .collect(Collectors.joining("", "id,a,b\n", "")));
     if (refused) {
       Scanned.assertRefused("row names", () -> Scanned.of(Scanned.AB, file));

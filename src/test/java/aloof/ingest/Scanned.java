@@ -37,27 +37,31 @@ final class Scanned implements Consumer<Batch> {
 
   /** The options as they would be typed, such as "timeColumn", "at". */
   static ReadOptions options(String... namesAndValues) {
+    return given(namesAndValues).parse();
+  }
+
+  static ReadOptions.Given given(String... namesAndValues) {
     Map<String, String> given = new HashMap<>();
     for (int at = 0; at < namesAndValues.length; at += 2) {
       given.put(namesAndValues[at], namesAndValues[at + 1]);
     }
     return new ReadOptions.Given(
-            given.get("idColumn"),
-            given.get("listColumn"),
-            given.get("timeColumn"),
-            given.get("timeFormat"),
-            given.get("timeZone"),
-            given.get("decimal"),
-            given.get("encoding"),
-            given.containsKey("verbatimIds"),
-            Declared.parse(
-                given.containsKey("multiline"),
-                given.get("quote"),
-                given.containsKey("singleHeader"),
-                given.get("idPattern"),
-                given.containsKey("expectRows") ? Long.valueOf(given.get("expectRows")) : null,
-                given.get("listOrder")))
-        .parse();
+        given.get("idColumn"),
+        given.get("listColumn"),
+        given.get("timeColumn"),
+        given.get("timeFormat"),
+        given.get("timeZone"),
+        given.get("decimal"),
+        given.get("encoding"),
+        given.containsKey("verbatimIds"),
+        Declared.parse(
+            given.containsKey("multiline"),
+            given.get("quote"),
+            given.containsKey("singleHeader"),
+            given.containsKey("trailingSeparator"),
+            given.get("idPattern"),
+            given.containsKey("expectRows") ? Long.valueOf(given.get("expectRows")) : null,
+            given.get("listOrder")));
   }
 
   static void assertRefused(String cause, Executable load) {

@@ -189,6 +189,23 @@ class LoadsPageTest extends OneBankPages {
   }
 
   @Test
+  void aDeletionSendsTheTimeFormatOfItsVersions() throws IOException {
+    visit(admin, "admin", "loads");
+    var file = Files.writeString(folder.resolve("dated.csv"), "id,v\nD1,01.02.2025\n");
+    browser.type("#file", file.toString());
+    browser.type("#versionColumn", "v");
+    browser.click("#delete");
+    browser.confirm();
+    browser.shows("#upload-outcome", "order of day and month", "“Time format”");
+    browser.type("#timeFormat", "MM.dd.yyyy");
+    browser.click("#delete");
+    browser.confirm();
+    browser.shows("#upload-outcome", "Applied");
+    // The browser would remember it for the other tests.
+    browser.driver.executeScript("localStorage.removeItem('aloof.timeFormat')");
+  }
+
+  @Test
   void anUnansweredUploadIsAppliedOnceThoughAnotherLoadWasUndone() throws IOException {
     long position = load("unrelated");
     visit(admin, "admin", "loads");

@@ -45,6 +45,11 @@ public final class ReadFlags {
   boolean singleHeader;
 
   @Option(
+      names = "--trailing-separator",
+      description = "A CSV file's rows end in a separator, and don't begin with row names.")
+  boolean trailingSeparator;
+
+  @Option(
       names = "--id-pattern",
       paramLabel = "REGEX",
       description = "What every text id matches. A row with another id is bad.")
@@ -92,17 +97,26 @@ public final class ReadFlags {
   }
 
   public ReadOptions options(Contents contents) {
+    return given(contents).parse();
+  }
+
+  ReadOptions.Given given(Contents contents) {
     return new ReadOptions.Given(
-            idColumn,
-            contents.listColumn,
-            contents.timeColumn,
-            contents.timeFormat,
-            contents.zone,
-            decimal,
-            encoding,
-            verbatimIds,
-            Declared.parse(
-                multiline, quote, singleHeader, idPattern, expectRows, contents.listOrder))
-        .parse();
+        idColumn,
+        contents.listColumn,
+        contents.timeColumn,
+        contents.timeFormat,
+        contents.zone,
+        decimal,
+        encoding,
+        verbatimIds,
+        Declared.parse(
+            multiline,
+            quote,
+            singleHeader,
+            trailingSeparator,
+            idPattern,
+            expectRows,
+            contents.listOrder));
   }
 }

@@ -46,7 +46,7 @@ final class CsvColumns {
     expectedNames = words(expected.names());
   }
 
-  private int column(String name) {
+  int column(String name) {
     return keys.indexOf(ColumnMap.key(name));
   }
 

@@ -4,7 +4,6 @@ import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Declared;
 import aloof.ingest.table.Expected;
 import aloof.ingest.table.FileErrors;
-import aloof.ingest.table.NumberText;
 import aloof.ingest.table.Parallel;
 import aloof.ingest.table.ReadOptions;
 import aloof.ingest.table.RowBlock;
@@ -40,7 +39,7 @@ public final class CsvTable implements Table {
       "no row is under the header, which seems to hold the rows itself; end each line with LF or CR, and give curl --data-binary, not -d. If the file has no rows, give --expect-rows 0";
 
   private final Path file;
-  private final @Nullable NumberText givenSpelling;
+  private final ReadOptions options;
   private final CountingInputStream bytes;
   private final BufferedInputStream in;
   private final CsvDialect dialect;
@@ -65,7 +64,7 @@ public final class CsvTable implements Table {
     this.file = file;
     this.bytes = bytes;
     this.in = in;
-    givenSpelling = options.spelling();
+    this.options = options;
     BufferedReader text = decode(in, options.encoding());
     CsvHeader found = skipToHeader(text, expected.names(), options.declared());
     dialect = found.dialect();
@@ -169,11 +168,11 @@ public final class CsvTable implements Table {
     }
     boolean isFirst = shape == null;
     if (isFirst && chunk.rows() > 0) {
-      shape = CsvShape.of(columns, dialect.separator(), chunk, wanted, givenSpelling);
+      shape = CsvShape.of(columns, dialect.separator(), chunk, wanted, options.spelling());
     }
     if (shape != null) {
       refuse(shape.contradiction(chunk), linesRead);
-      refuse(isFirst ? shape.rowNames(chunk) : null, linesRead);
+      refuse(isFirst ? RowNames.doubt(shape, chunk, options) : null, linesRead);
     }
     List<RowBlock> blocks = new ArrayList<>();
     int step = Table.blockRows(columns.header.size());

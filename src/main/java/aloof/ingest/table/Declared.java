@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param multiline a quoted field of a CSV file may hold line breaks
  * @param unquoted quotes in a CSV file are plain text
  * @param singleHeader a line of words under a CSV file's header is a row, good or bad
+ * @param trailingSeparator a CSV row's extra field is its last, and not a row name
  * @param idPattern what each text id matches, or null
  * @param rows how many the whole source has, good and bad, or null
  * @param listOrder the features that a list column holds, between commas, or null
@@ -19,16 +20,18 @@ public record Declared(
     boolean multiline,
     boolean unquoted,
     boolean singleHeader,
+    boolean trailingSeparator,
     @Nullable Pattern idPattern,
     @Nullable Long rows,
     @Nullable String listOrder) {
-  public static final Declared NOTHING = new Declared(false, false, false, null, null, null);
+  public static final Declared NOTHING = new Declared(false, false, false, false, null, null, null);
 
   /** From the options as typed. Null stands for the default. */
   public static Declared parse(
       boolean multiline,
       @Nullable String quote,
       boolean singleHeader,
+      boolean trailingSeparator,
       @Nullable String idPattern,
       @Nullable Long rows,
       @Nullable String listOrder) {
@@ -47,7 +50,8 @@ public record Declared(
     }
     try {
       Pattern ids = idPattern == null ? null : Pattern.compile("(?s)" + idPattern);
-      return new Declared(multiline, unquoted, singleHeader, ids, rows, listOrder);
+      return new Declared(
+          multiline, unquoted, singleHeader, trailingSeparator, ids, rows, listOrder);
     } catch (PatternSyntaxException e) {
       throw new Refusal("--id-pattern takes a regular expression: " + e.getDescription() + ".");
     }

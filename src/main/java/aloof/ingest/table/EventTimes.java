@@ -43,6 +43,10 @@ public final class EventTimes {
 
   private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{2,4}\\b.*");
 
+  /** Its first two numbers differ, and each could be the month. */
+  private static final Pattern DOTTED_EITHER_WAY =
+      Pattern.compile("0?([1-9]|1[0-2])\\.(?!0?\\1\\.)0?([1-9]|1[0-2])\\.\\d{4}.*");
+
   private final boolean ordersVersions;
   private final boolean monthFirst;
   private final ZoneId zone;
@@ -109,6 +113,22 @@ public final class EventTimes {
       }
       return cell;
     }
+  }
+
+  /**
+   * The same for a deletion. Its versions are compared with those of other loads, which may have
+   * had the month first, so points don't show the order.
+   */
+  public @Nullable Object asDeletionsVersion(@Nullable Object cell) {
+    Object version = asVersion(cell);
+    if (version instanceof String text
+        && (DOTTED_EITHER_WAY.matcher(text.strip()).matches()
+            || TimeText.EITHER_WAY.matcher(text.strip()).matches())) {
+      throw new BadCell(
+          "is a date whose order of day and month is not known; give --time-format, such as"
+              + " 'd.M.yyyy' or 'M/d/yyyy H:mm'");
+    }
+    return version;
   }
 
   /** Whether the pattern reads these digits as a date of our times, by which they don't sort. */

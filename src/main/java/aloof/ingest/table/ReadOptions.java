@@ -67,6 +67,18 @@ public record ReadOptions(
       if (timeColumn == null && (timeFormat != null || timeZone != null)) {
         throw new Refusal("--time-format and --time-zone need --time-column.");
       }
+      return convert();
+    }
+
+    /** A deletion reads no event times, so its time format is that of its versions. */
+    public ReadOptions parseForDeletion(@Nullable String versionColumn) {
+      if (versionColumn == null && timeFormat != null) {
+        throw new Refusal("A deletion's --time-format needs --version-column.");
+      }
+      return convert();
+    }
+
+    private ReadOptions convert() {
       Boolean comma =
           switch (decimal) {
             case null -> null;

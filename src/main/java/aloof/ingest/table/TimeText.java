@@ -38,7 +38,7 @@ public final class TimeText {
       Pattern.compile("([-+][\\d:]+)(?:\\[[\\w/+-]+]| [A-Z]{3,4})?");
 
   private static final Pattern UTC = Pattern.compile("(?i)Z|UTC?|GMT|Z\\[UTC]");
-  private static final Pattern EITHER_WAY = Pattern.compile("\\d\\d?[-/]\\d\\d?[-/]\\d{2,4}\\b.*");
+  static final Pattern EITHER_WAY = Pattern.compile("\\d\\d?[-/]\\d\\d?[-/]\\d{2,4}\\b.*");
   private static final Pattern BARE_NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
   private static final DateTimeFormatter DATE =
       new DateTimeFormatterBuilder()

@@ -75,6 +75,9 @@ public record LoadApi(
           "quote", "string", "double, or none if a CSV file's quotes are plain text.");
   private static final Parameter SINGLE_HEADER =
       Parameter.optional("singleHeader", "boolean", "No later line of a CSV file is a header.");
+  private static final Parameter TRAILING_SEPARATOR =
+      Parameter.optional(
+          "trailingSeparator", "boolean", "A CSV row's extra field is its last, and no row name.");
   private static final Parameter ID_PATTERN =
       Parameter.optional("idPattern", "string", "A regular expression that every text id matches.");
   private static final Parameter EXPECT_ROWS =
@@ -110,15 +113,15 @@ public record LoadApi(
             .query(Route.KEY, NAME, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
             .query(LIST_COLUMN, LIST_ORDER, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
             .query(ACCEPT_DRIFT, ACCEPT_CARD_IDS, ACCEPT_STRIPPING)
-            .query(MULTILINE, QUOTE, SINGLE_HEADER, ID_PATTERN, EXPECT_ROWS)
+            .query(MULTILINE, QUOTE, SINGLE_HEADER, TRAILING_SEPARATOR, ID_PATTERN, EXPECT_ROWS)
             .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE)
             .ifMatch(IF_MATCH)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, false), Receipt.Json::etag),
         Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
             .query(Route.KEY, NAME, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS, COMPLETES)
-            .query(MULTILINE, QUOTE, SINGLE_HEADER, ID_PATTERN, EXPECT_ROWS)
-            .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE)
+            .query(MULTILINE, QUOTE, SINGLE_HEADER, TRAILING_SEPARATOR, ID_PATTERN, EXPECT_ROWS)
+            .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE, TIME_FORMAT)
             .ifMatch(IF_MATCH)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, true), Receipt.Json::etag));
@@ -178,6 +181,7 @@ public record LoadApi(
         call.flag(MULTILINE),
         call.text(QUOTE).orElse(null),
         call.flag(SINGLE_HEADER),
+        call.flag(TRAILING_SEPARATOR),
         call.text(ID_PATTERN).orElse(null),
         call.number(EXPECT_ROWS, 0, Integer.MAX_VALUE).map(Integer::longValue).orElse(null),
         call.text(LIST_ORDER).orElse(null));

@@ -62,7 +62,7 @@ final class UploadProcess {
   private static final Pattern OPTION =
       Pattern.compile(
           "--((id|list|time|op|version)-column|version-scope|list-order|time-(format|zone)|decimal|encoding|verbatim-ids|strict"
-              + "|multiline|quote|single-header|id-pattern|expect-rows|accept-(drift|card-ids|stripping))");
+              + "|multiline|quote|single-header|trailing-separator|id-pattern|expect-rows|accept-(drift|card-ids|stripping))");
 
   record Options(
       String key,
@@ -73,7 +73,11 @@ final class UploadProcess {
       boolean strict,
       LoadOptions.Accepted accepted,
       ReadOptions.Given read,
-      Versioning versioning) {}
+      Versioning versioning) {
+    ReadOptions parse() {
+      return delete ? read.parseForDeletion(versioning.versionColumn()) : read.parse();
+    }
+  }
 
   record Job(
       WebConfig.Identity identity, List<String> members, Options options, @Nullable String etag) {}
@@ -213,7 +217,7 @@ final class UploadProcess {
               .files(
                   new InputFiles(List.of(Path.of(FILE))),
                   new LoadOptions(
-                          options.read().parse(),
+                          options.parse(),
                           options.delete(),
                           options.dryRun(),
                           options.strict(),

@@ -118,6 +118,32 @@ class CsvDeclarationsTest {
   }
 
   @Test
+  void rowsThatMayBeginWithNamesLoadOnceDeclared() throws IOException {
+    String text = "id,f0,f1,label\nG1,1,2,0,\nG2,3,4,1,\n";
+    assertAsksFor("--trailing-separator", run("ingest", file(text)));
+    run("ingest", file(text), "--trailing-separator").ok();
+    assertStored("G2", 3);
+    assertAsksFor("trailingSeparator", upload("deletions?dryRun=true", text));
+    assertRows(2, upload("deletions?dryRun=true&trailingSeparator=true", text));
+    assertRows(2, upload("loads?trailingSeparator=true", text.replace('G', 'H')));
+  }
+
+  @Test
+  void aDeletionAsksForTheFormOfDottedVersions() throws IOException {
+    Path rows = file("id,f0,f1,v\nF1,1,2,2025-01-15\nF2,3,4,2025-01-15\n");
+    run("ingest", rows, "--version-column", "v").ok();
+    String older = "id,v\nF1,01.02.2025\nF2,01.02.2025\n";
+    assertAsksFor("--time-format", run("delete", file(older), "--version-column", "v"));
+    assertAsksFor("timeFormat", upload("deletions?dryRun=true&versionColumn=v", older));
+    assertRows(0, upload("deletions?dryRun=true&versionColumn=v&timeFormat=MM.dd.yyyy", older));
+    assertRows(2, upload("deletions?dryRun=true&versionColumn=v&timeFormat=dd.MM.yyyy", older));
+    Path mixed = file("id,v\nF1,01.02.2025\nF2,02.01.2025\n");
+    run("delete", mixed, "--version-column", "v", "--time-format", "MM.dd.yyyy").ok();
+    assertStored("F1", 1);
+    assertAbsent("F2");
+  }
+
+  @Test
   void theDraftOfASchemaNamesTheOptions() throws IOException {
     Path sample = file("id,f0,note\nann,1,\"a\nb\"\nbob,2,\n");
     String notes = Aloof.run("schema", sample).ok().err();
