@@ -333,7 +333,12 @@ public final class Gateway {
     return history.behind(config.bank());
   }
 
-  /** Whether any member of this bank does, or did a moment ago. Blocks for 300 ms at most. */
+  /** Whether the bank has had no load, and may have lost what a backup holds. */
+  public boolean mayAwaitRestore() {
+    return incarnation.mayAwaitRestore(head.get(), behind().isPresent());
+  }
+
+  /** Whether any member holds the link, or did a moment ago. Blocks for 300 ms at most. */
   public boolean bankLinked() {
     return linked() || linkWatch.anyLinked();
   }

@@ -183,6 +183,22 @@ public final class Incarnation implements StateMachine {
     return current().getAdmitted() || isTurnedAway();
   }
 
+  /**
+   * Whether the catalog is empty, and may be about to take a backup's place. That is plain from
+   * folders that setup didn't make, or else from the jump of the position, which a link brings
+   * before it opens the {@link TokenGate}.
+   *
+   * @param behind the ledger's own word, which comes only with the history's last page
+   */
+  boolean mayAwaitRestore(CatalogHead head, boolean behind) {
+    if (head.getRestoring() || head.getLastTicket() > 0) {
+      return head.getRestoring();
+    }
+    boolean jumped = head.getPosition() >= Bank.SKIPPED_POSITIONS;
+    // The ledger finds it whole again once the operator has accepted the loss.
+    return behind || (jumped ? current().getWholeHistory() != head.getHistory() : !founder);
+  }
+
   /** Throws while this copy is closed. It may then lack revocations. */
   public void requireOpen() {
     check(() -> false);

@@ -86,7 +86,7 @@ public final class Web {
                 new OutcomeApi(runs, reviews, state.verdicts).routes(),
                 new ListingApi(gateway, reviews).routes(),
                 new PresenceApi(gateway, gateways).routes(),
-                new VerdictApi(gateway, bank, state, scheduler).routes(),
+                new VerdictApi(gateway, state, scheduler).routes(),
                 new LoadApi(
                         bank,
                         state.freshness,

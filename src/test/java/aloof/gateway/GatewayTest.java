@@ -29,6 +29,7 @@ import aloof.proto.BankReport;
 import aloof.proto.BankRequest;
 import aloof.proto.BankSpending;
 import aloof.proto.BankTally;
+import aloof.proto.CatalogHead;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
@@ -430,6 +431,29 @@ class GatewayTest {
 
     assertEquals(1, relink().getLackingCount());
     assertEquals(!same, gateway.schema().pseudonyms().cameAfter(8));
+  }
+
+  @Test
+  void anEmptiedBankAwaitsItsRestoreFromTheOpeningOfItsGateUntilItsLossIsAccepted() {
+    relink();
+    assertFalse(gateway.mayAwaitRestore());
+
+    var mark = PositionMark.newBuilder().setPosition(8).setStamp(1);
+    known = BankProgress.newBuilder().setMark(mark).setHighest(8).build();
+    relink();
+    assertTrue(gateway.tokens().isOpen() && gateway.behind().isEmpty());
+    assertTrue(gateway.mayAwaitRestore());
+
+    known = known.toBuilder().clearMark().build();
+    relink();
+    assertTrue(sim.runUntil(() -> !gateway.mayAwaitRestore(), Duration.ofSeconds(1)));
+  }
+
+  @Test
+  void emptiedFoldersAwaitARestoreWithoutAnyLinkUntilTheirFirstLoad() {
+    var emptied = new Incarnation("a", CopyId.FIRST, false, new MemoryLog(), process);
+    assertTrue(emptied.mayAwaitRestore(CatalogHead.getDefaultInstance(), false));
+    assertFalse(emptied.mayAwaitRestore(CatalogHead.newBuilder().setLastTicket(1).build(), true));
   }
 
   private BankReport relink() {

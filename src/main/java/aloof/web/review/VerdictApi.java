@@ -10,12 +10,10 @@ import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Revisions;
 import aloof.model.Unavailable;
-import aloof.proto.CatalogHead;
 import aloof.proto.StoredVerdict;
 import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.raft.FeatureLevel;
-import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import aloof.web.http.Call;
 import aloof.web.http.HttpLimits;
@@ -37,7 +35,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Analysts' marks on their own bank's records. They stay in the bank and never alter a list. */
-public record VerdictApi(Gateway gateway, Bank bank, WebState state, Scheduler scheduler) {
+public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
   private static final Parameter BANK =
       Parameter.optional(
           "bank", "string", "The record's bank. Any but this one is refused, as ids may coincide.");
@@ -197,10 +195,14 @@ public record VerdictApi(Gateway gateway, Bank bank, WebState state, Scheduler s
 
   /** An emptied bank can't check a revision, and its verdict would replace the backup's unseen. */
   private void requireNoRestoreDue() {
-    CatalogHead head = bank.head();
-    if (gateway.behind().isPresent() && (head.getLastTicket() == 0 || head.getRestoring())) {
+    if (!gateway.mayAwaitRestore()) {
+      return;
+    }
+    // This member may have yet to apply the first load.
+    state.freshness.current();
+    if (gateway.mayAwaitRestore()) {
       throw new Unavailable(
-          "%s has lost its verdicts. It takes new ones once it is restored, or loaded again."
+          "%s is empty, and may have lost its verdicts. It takes new ones once it is restored or loaded."
               .formatted(gateway.bank()));
     }
   }
