@@ -15,4 +15,4 @@ Where the key is really lost, the own ids are too. Pages, cases and exports now 
 
 **Cost.** The digest and a position leave the bank. The key is 256 random bits, so the digest doesn't help to find it.
 
-**Left.** `GET /v1/results/{run}` has no `lacks`. A ledger that was rebuilt has no digest until the bank has reported.
+**Left.** [The ids are still pseudonyms](emptied-bank-shows-pseudonyms-as-ids.md). A ledger that was rebuilt has no digest until the bank has reported.

@@ -106,6 +106,8 @@ public final class RunJson {
       @Nullable Instant snapshotAt,
       @JsonPropertyDescription("The banks that the run covers.") @Nullable List<String> members,
       @JsonPropertyDescription("That of the snapshot.") @Nullable Integer schemaVersion,
+      @JsonPropertyDescription("Present if the bank has lost the key to its own ids on this list.")
+          @Nullable String lacks,
       @JsonPropertyDescription("Only in a committed or provisional result.")
           @Nullable List<Outlier> outliers) {}
 
@@ -165,24 +167,32 @@ public final class RunJson {
 
   /** Only a committed or provisional run has {@code outliers}. */
   public static Run of(RunResult result) {
+    return of(result, "");
+  }
+
+  /** The same at a bank, with its word on a lost key for pseudonyms, which may be empty. */
+  public static Run of(RunResult result, String lacks) {
     List<Outlier> outliers = new ArrayList<>();
     for (Entry entry : result.list()) {
       outliers.add(new Outlier(outliers.size() + 1, entry.bank(), result.id(entry), entry.score()));
     }
-    return describe(result.run(), null, result.hasList() ? outliers : null);
+    return describe(result.run(), null, lacks, result.hasList() ? outliers : null);
   }
 
   public static Run summary(RunRecord run) {
-    return describe(run, null, null);
+    return describe(run, null, "", null);
   }
 
   /** With the time and the banks of the run's snapshot, if that is known. */
   public static Run summary(RunRecord run, @Nullable SnapshotRecord snapshot) {
-    return describe(run, snapshot, null);
+    return describe(run, snapshot, "", null);
   }
 
   private static Run describe(
-      RunRecord run, @Nullable SnapshotRecord snapshot, @Nullable List<Outlier> outliers) {
+      RunRecord run,
+      @Nullable SnapshotRecord snapshot,
+      String lacks,
+      @Nullable List<Outlier> outliers) {
     Question question = run.getQuestion();
     Progress progress = run.getTally().getProgress();
     boolean listed = RunResult.hasList(run);
@@ -238,6 +248,7 @@ public final class RunJson {
         snapshot == null ? null : Instant.ofEpochMilli(snapshot.getRequestedAt()),
         snapshot == null ? null : Coverage.banks(run),
         snapshot == null ? null : Schemas.versionOf(snapshot),
+        Strings.emptyToNull(lacks),
         outliers);
   }
 

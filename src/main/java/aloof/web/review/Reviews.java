@@ -1,7 +1,5 @@
 package aloof.web.review;
 
-import static java.util.stream.Collectors.joining;
-
 import aloof.gateway.Gateway;
 import aloof.ledger.Coverage;
 import aloof.ledger.StandingQuestions;
@@ -123,26 +121,16 @@ public final class Reviews {
     List<RunRecord> all = read.toList();
     return Strings.emptyToNull(
         (lostLists(all.stream().filter(gateway.ownLists()::isLost).toList())
-                + lostIds(all.stream().filter(gateway::lacksKeyOf).toList()))
+                + " "
+                + runs.lostIds(all))
             .strip());
-  }
-
-  private String lostIds(List<RunRecord> lost) {
-    return lost.isEmpty()
-        ? ""
-        : " %s has lost the key of its pseudonyms, so in %s its records have the ids that other sites see, and not its own."
-            .formatted(gateway.bank(), named(lost.stream()));
-  }
-
-  private static String named(Stream<RunRecord> runs) {
-    return runs.map(run -> "run " + RunFinder.id(run)).collect(joining(", "));
   }
 
   private String lostLists(List<RunRecord> lost) {
     if (lost.isEmpty()) {
       return "";
     }
-    String others = named(lost.stream().skip(1));
+    String others = RunFinder.inWords(lost.stream().skip(1));
     return gateway.ownLists().whyMissing(lost.getFirst())
         + (others.isEmpty() ? "" : " The same holds for " + others + ".");
   }

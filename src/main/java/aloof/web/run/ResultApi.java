@@ -20,7 +20,7 @@ import java.util.List;
 
 /** Results in the contract's form. A list is encoded once, however many people read it. */
 public final class ResultApi {
-  private record Key(long run, List<String> absent, Pseudonyms pseudonyms) {}
+  private record Key(long run, List<String> absent, Pseudonyms pseudonyms, String lacks) {}
 
   private final Gateway gateway;
   private final RunFinder runs;
@@ -61,12 +61,16 @@ public final class ResultApi {
     }
     recorder.viewed(call.account(), call.address(), RunFinder.id(run));
     RunRecord shown = runs.withAbsent(run);
+    String lacks = runs.lostIds(List.of(run));
     return lists.get(
         new Key(
-            RunFinder.id(run), List.copyOf(shown.getAbsentList()), gateway.schema().pseudonyms()),
+            RunFinder.id(run),
+            List.copyOf(shown.getAbsentList()),
+            gateway.schema().pseudonyms(),
+            lacks),
         () ->
             RunJson.of(
-                new RunResult(
-                    shown, gateway.atHome(gateway.list(run)), gateway.schema().textIds())));
+                new RunResult(shown, gateway.atHome(gateway.list(run)), gateway.schema().textIds()),
+                lacks));
   }
 }

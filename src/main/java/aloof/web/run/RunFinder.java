@@ -1,6 +1,7 @@
 package aloof.web.run;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import aloof.gateway.Gateway;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Finds and describes runs in the bank's own copy of the history. */
 public final class RunFinder {
@@ -214,6 +216,19 @@ public final class RunFinder {
 
   public Optional<SnapshotRecord> snapshot(RunRecord run) {
     return gateway.history().snapshot(run.getQuestion().getSnapshot());
+  }
+
+  /** Says in which of these runs the bank can't show its own ids. Empty if it can in all. */
+  public String lostIds(List<RunRecord> runs) {
+    String lost = inWords(runs.stream().filter(gateway::lacksKeyOf));
+    return lost.isEmpty()
+        ? ""
+        : "%s has lost the key of its pseudonyms, so in %s its records have the ids that other sites see, and not its own."
+            .formatted(gateway.bank(), lost);
+  }
+
+  public static String inWords(Stream<RunRecord> runs) {
+    return runs.map(run -> "run " + id(run)).collect(joining(", "));
   }
 
   public static long id(RunRecord run) {

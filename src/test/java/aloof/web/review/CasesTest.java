@@ -3,6 +3,7 @@ package aloof.web.review;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.parquet.ParquetTable;
@@ -12,6 +13,7 @@ import aloof.model.RecordId;
 import aloof.storage.load.BankClient;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import aloof.web.Browser;
@@ -433,13 +435,29 @@ class CasesTest {
     assertTrue(home("ingest", one).exits(2).err().contains("lost the key"));
     Eventually.holds("the history", () -> admin.get(LIST).status() == 200);
     assertTrue(admin.get(LIST + "/export").is(200).text().contains("not its own"));
-    home("pseudonyms", "--on").ok();
-    home("ingest", one).ok();
-    assertTrue(admin.get(LIST + "/export").is(200).text().contains("not its own"));
+    assertTrue(admin.get(LIST).ok().path("lacks").asString().contains("not its own"));
   }
 
   @Test
   @Order(8)
+  @KnownBug("emptied-bank-shows-pseudonyms-as-ids")
+  void norDoesItGivePseudonymsInTheirPlace() {
+    JsonNode abroad = cluster.run("results", "--run", 1, "--json").ok().json().path("outliers");
+    assertNotEquals(abroad, Http.admin(cluster, "bank-01").get(LIST).json().path("outliers"));
+  }
+
+  @Test
+  @Order(9)
+  void aNewKeyDoesNotBringThemBack() throws IOException {
+    home("pseudonyms", "--on").ok();
+    home("ingest", file(row(1, 1, "", 1))).ok();
+    Http admin = Http.admin(cluster, "bank-01");
+    assertTrue(admin.get(LIST + "/export").is(200).text().contains("not its own"));
+    assertTrue(admin.get(LIST).ok().path("lacks").asString().contains("not its own"));
+  }
+
+  @Test
+  @Order(10)
   void aListWhoseSnapshotIsLostCanStillBeExported() {
     Http admin = Http.admin(cluster, "bank-01");
     assertFalse(admin.get(LIST + "/export?format=json").ok().path("rows").isEmpty());
@@ -449,7 +467,7 @@ class CasesTest {
   }
 
   @Test
-  @Order(9)
+  @Order(11)
   void aNewKeyLeavesTheIdsOfEarlierListsAlone() {
     cluster.wipe("bank-02-node-01");
     cluster.up();
