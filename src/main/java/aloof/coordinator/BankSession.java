@@ -428,7 +428,7 @@ final class BankSession {
     if (answer.getFault() == BankFault.SCHEMA_NOT_AGREED) {
       throw new Refusal(
           bank
-              + " has not agreed to the snapshot's schema, which took effect while it was no member. Its auditors agree to the one in force with aloof schema --agree.");
+              + " has not agreed to the snapshot's schema since it last joined, or has lost its agreement with its data. Its auditors agree to the one in force with aloof schema --agree.");
     }
     if (answer.getFault() == BankFault.BANK_REFUSED) {
       throw new Refusal(bank + REFUSED);

@@ -46,8 +46,19 @@ public final class ForgottenSnapshots {
   }
 
   /** What a rebuilt ledger makes of a ready one. Its schema's number may be another's by now. */
-  static SnapshotRecord rebuilt(SnapshotRecord snapshot) {
+  static SnapshotRecord unrunnable(SnapshotRecord snapshot) {
     return snapshot.toBuilder().setReason(REASON).build();
+  }
+
+  /** A copy's snapshots, newest first, of which the forgotten ones say that they can't be run. */
+  public static List<SnapshotRecord> listedIn(History copy, int limit) {
+    return copy.snapshots(limit).stream()
+        .map(
+            cut ->
+                cut.getState() == State.READY && copy.isForgotten(cut.getVersion())
+                    ? unrunnable(cut)
+                    : cut)
+        .toList();
   }
 
   public static List<ForgottenSnapshot> keptIn(History copy) {

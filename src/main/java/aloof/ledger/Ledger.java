@@ -601,10 +601,7 @@ public final class Ledger implements StateMachine {
             .setDigest(digest)
             .setTally(certifiedTally(commit)),
         commit.getList());
-    if (history.status().hasUsualListed()
-        && !Records.isMembers(run)
-        && !Coverage.isPartial(question)
-        && StandingQuestions.of(question).equals(StandingQuestions.USUAL)) {
+    if (history.status().hasUsualListed() && StandingQuestions.listsUsual(run(commit.getRun()))) {
       history.change(history.status().toBuilder().setUsualListed(true));
     }
   }

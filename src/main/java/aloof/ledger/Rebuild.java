@@ -101,7 +101,7 @@ public final class Rebuild {
           "The coordinators know no member yet, so nothing was restored. Repeat this once aloof status lists the banks.");
     }
     History history = new History(files);
-    history.merge(whole(), ForgottenSnapshots::rebuilt);
+    history.merge(whole(), ForgottenSnapshots::unrunnable);
     return LedgerState.newBuilder()
         .setFormat(Ledger.FORMAT)
         .setSchema(
@@ -120,6 +120,10 @@ public final class Rebuild {
             .setLedgerId(ledgerId)
             .setStatus(status)
             .addAllLists(lists.values());
+    // The newest status may be that of a restored ledger, which had forgotten this list.
+    if (runs.values().stream().anyMatch(StandingQuestions::listsUsual)) {
+      page.getStatusBuilder().setUsualListed(true);
+    }
     // Copies that have met different restores of the ledger may use one revision for two records.
     NavigableSet<Long> used = new TreeSet<>(List.of(status.getRevision()));
     LongUnaryOperator free =

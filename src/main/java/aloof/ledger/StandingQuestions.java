@@ -185,6 +185,13 @@ public final class StandingQuestions {
     return all.get(names.indexOf(name));
   }
 
+  /** Whether the run's list makes the usual question the one that stands without a schedule. */
+  static boolean listsUsual(RunRecord run) {
+    return run.getStatus() == RunRecord.Status.COMMITTED
+        && !Records.isMembers(run)
+        && of(run.getQuestion()).equals(USUAL);
+  }
+
   static StandingQuestion unscheduled(History history) {
     return history.isUsualListed()
         ? USUAL

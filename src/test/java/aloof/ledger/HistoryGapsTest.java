@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.coordinator.LeaderTerm;
+import aloof.ledger.RunJson.SnapshotStatus;
 import aloof.proto.ChangeSettings;
 import aloof.proto.HistoryPage;
 import aloof.proto.LedgerCommand;
@@ -120,6 +121,21 @@ class HistoryGapsTest {
         LeaderTerm.command().setHolds(holds.addAllForgotten(ForgottenSnapshots.keptIn(copy))));
     feed(copy);
     assertTrue(copy.isGone(version));
+  }
+
+  @Test
+  void aBankCallsNoForgottenSnapshotReady() {
+    History copy = new History(new MemoryFiles());
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    feed(copy);
+    test.restore(backup);
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    feed(copy);
+    assertEquals(
+        List.of(SnapshotStatus.READY, SnapshotStatus.UNAVAILABLE),
+        ForgottenSnapshots.listedIn(copy, 9).stream()
+            .map(cut -> RunJson.of(cut).status())
+            .toList());
   }
 
   @Test

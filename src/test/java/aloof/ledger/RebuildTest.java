@@ -15,7 +15,9 @@ import aloof.proto.LinkHello;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.raft.MemoryFiles;
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
   private final Rebuild rebuild = new Rebuild();
+  private final MemoryFiles files = new MemoryFiles();
 
   /**
    * A copy with snapshot 1 of the banks a and b, and run 1 on it, which has a list unless the score
@@ -53,7 +56,6 @@ class RebuildTest {
   }
 
   private Ledger finish(LedgerState emptied) {
-    MemoryFiles files = new MemoryFiles();
     Ledger ledger = new Ledger(files, () -> {});
     ledger.restore(rebuild.finish(emptied, files).toByteString());
     return ledger;
@@ -82,6 +84,44 @@ class RebuildTest {
     SnapshotRecord kept = finish("a", "b").snapshot(1);
     assertEquals(SnapshotRecord.State.READY, kept.getState());
     assertTrue(kept.getReason().contains("only for their lists"), kept::getReason);
+  }
+
+  /** Rebuilds from a bank that has seen what a ledger did after its backup, and its restore. */
+  private Ledger rebuiltAfterRestore(Consumer<TestLedger> forgotten) {
+    TestLedger lost = new TestLedger();
+    ByteString backup = lost.ledger.save();
+    History copy = new History(new MemoryFiles());
+    forgotten.accept(lost);
+    copy.follow(lost.history.page("a", 0, Long.MAX_VALUE), Ledger.FORMAT);
+    lost.restore(backup);
+    copy.follow(lost.history.page("a", copy.revision(), Long.MAX_VALUE), Ledger.FORMAT);
+    add("a", copy.pageOfCopy("a", 0, Long.MAX_VALUE).toBuilder());
+    TestLedger rebuilt = new TestLedger(files);
+    rebuilt.restore(finish("a", "b").save());
+    return rebuilt.ledger;
+  }
+
+  @Test
+  void theUsualListThatARestoreForgotIsTheLatestAgain() {
+    Ledger ledger =
+        rebuiltAfterRestore(
+            lost -> {
+              lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(1000)));
+              lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2000)));
+            });
+    assertEquals(1000, ledger.history().latest().orElseThrow().getQuestion().getTop());
+  }
+
+  @Test
+  void aSchemaThatARestoreForgotComesBackOnlyWithItsSnapshots() {
+    Ledger ledger =
+        rebuiltAfterRestore(
+            lost -> {
+              lost.rescale();
+              lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2)));
+            });
+    assertEquals(List.of(), ledger.history().status().getSchemasList());
+    assertEquals(0.5, ledger.snapshot(1).getForgottenSchema().getSchema().getScales(0));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static aloof.web.state.StaffRole.OPERATOR;
 import static java.util.Objects.requireNonNullElse;
 
 import aloof.gateway.Gateway;
+import aloof.ledger.ForgottenSnapshots;
 import aloof.ledger.GroupJson;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunJson.Run;
@@ -127,7 +128,8 @@ public record RunApi(Gateway gateway, RunFinder runs) {
   }
 
   private Snapshots snapshots(Call call) {
-    List<SnapshotRecord> page = call.page(gateway.history().snapshots(call.pageEnd()));
+    List<SnapshotRecord> page =
+        call.page(ForgottenSnapshots.listedIn(gateway.history(), call.pageEnd()));
     return new Snapshots(page.stream().map(RunJson::of).toList());
   }
 

@@ -19,6 +19,7 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
 import aloof.proto.Safeguards;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -271,6 +272,17 @@ class PolicyTest {
     bank.machine.restore(backup);
     bank.privacy.recover(kept, BankSpending.getDefaultInstance());
     assertEquals(inForce, Policy.of(bank.privacy.report().getPolicy()));
+  }
+
+  @Test
+  @KnownBug("policy-change-at-emptied-bank-brings-defaults")
+  void aChangeAtEmptiedMachinesLeavesTheBackupsOtherSettingsAlone() {
+    bank.set("{'scores': 5000}");
+    TestBank emptied = new TestBank(bank.folder);
+    emptied.privacy.recover(bank.privacy.safeguards().build(), BankSpending.getDefaultInstance());
+    emptied.set("{'points': 777}");
+    bank.privacy.recover(emptied.privacy.safeguards().build(), BankSpending.getDefaultInstance());
+    assertEquals(5000, Policy.of(bank.privacy.report().getPolicy()).scores());
   }
 
   @Test
