@@ -204,8 +204,6 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
     return describe(
         group.getKey(),
         lines,
-        command.getChanges().getChangesList().stream()
-            .map(change -> state.verdicts.outcome(change.getVerdict()))
-            .toList());
+        command.getChanges().getChangesList().stream().map(state.verdicts::outcome).toList());
   }
 }

@@ -189,7 +189,7 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     if (!obstacle.isEmpty()) {
       return refused(call, Stored.parse(StoredVerdict.parser(), obstacle));
     }
-    Marked now = marked(state.verdicts.outcome(change.getVerdict()));
+    Marked now = marked(state.verdicts.outcome(change.build()));
     return Reply.json(now).tagged(now.revision());
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The analysts' verdicts on the bank's own records, with those that they replaced. A verdict
@@ -78,13 +77,18 @@ public final class Verdicts implements StateMachine {
    * What a change that was taken has stored, or else what it repeated. It is never a colleague's
    * later verdict, whose revision would let the caller replace that unseen.
    */
-  public synchronized StoredVerdict outcome(StoredVerdict taken) {
+  public synchronized StoredVerdict outcome(VerdictChange change) {
+    StoredVerdict taken = change.getVerdict();
     List<StoredVerdict> history = history(idOf(taken));
-    return Stream.concat(
-            history.stream()
-                .filter(each -> each.getGap() == taken.getGap() && sameAuthor(each, taken)),
-            history.stream().filter(each -> isRemoval(taken) ? isRemoval(each) : same(each, taken)))
+    List<StoredVerdict> alike =
+        history.stream()
+            .filter(each -> isRemoval(taken) ? isRemoval(each) : same(each, taken))
+            .toList();
+    return history.stream()
+        .filter(each -> each.getGap() == taken.getGap() && sameAuthor(each, taken))
         .findFirst()
+        .or(() -> alike.stream().filter(each -> each.getEarlier() == change.getSeen()).findFirst())
+        .or(() -> alike.stream().findFirst())
         .orElseGet(() -> none(idOf(taken)));
   }
 

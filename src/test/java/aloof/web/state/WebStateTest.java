@@ -241,8 +241,20 @@ class WebStateTest {
     var repeat = skipping(50, based("Ana", "fraud", "", 0));
     assertTrue(accepts(verdicts, first) && accepts(verdicts, repeat));
     assertTrue(accepts(verdicts, skipping(30, based("Bo", "benign", "", 71))));
-    assertEquals(71, Verdicts.revision(verdicts.outcome(first.getVerdict())));
-    assertEquals(71, Verdicts.revision(verdicts.outcome(repeat.getVerdict())));
+    assertEquals(71, Verdicts.revision(verdicts.outcome(first.build())));
+    assertEquals(71, Verdicts.revision(verdicts.outcome(repeat.build())));
+  }
+
+  @Test
+  void aRepeatedRemovalGetsItsOwnRevisionAndNotALaterRemovals() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, skipping(9, based("Ana", "fraud", "", 0))));
+    assertTrue(accepts(verdicts, skipping(19, based("Ana", "", "", 10))));
+    assertTrue(accepts(verdicts, skipping(29, based("Bo", "benign", "", 30))));
+    assertTrue(accepts(verdicts, skipping(39, based("Bo", "", "", 60))));
+    var repeat = skipping(49, based("Ana", "", "", 10));
+    assertTrue(accepts(verdicts, repeat));
+    assertEquals(30, Verdicts.revision(verdicts.outcome(repeat.build())));
   }
 
   private static VerdictChange.Builder skipping(long gap, VerdictChange.Builder change) {

@@ -1,0 +1,11 @@
+# A repeated removal got a colleague's revision
+
+**Found by** the tester of recorded histories, a model.
+
+**Showed as** 200 with the revision of a colleague's later removal, when a removal was repeated after a lost answer. With that, the caller could next erase notes that she hadn't seen.
+
+**Cause** A repeat was answered with the newest entry like it.
+
+**Fix** It is answered with the one that followed the revision that it names, if there is one. That costs nothing.
+
+**Test** `WebStateTest.aRepeatedRemovalGetsItsOwnRevisionAndNotALaterRemovals`, which failed without the fix.
