@@ -138,7 +138,8 @@ final class InboundLink implements Consumer<FromBank> {
     // Only now, since emptied coordinators know no schema but the first.
     checkSchema(hello, leader.lead);
     if (line.hasLeft()) {
-      dismiss(ToBank.newBuilder().setLeft(true));
+      boolean unchecked = leader.lead.ledger.settings().getHeld();
+      dismiss(ToBank.newBuilder().setLeft(true).setUnchecked(unchecked));
       return;
     }
     // A deposed leader would judge by what has changed since.

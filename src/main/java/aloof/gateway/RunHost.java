@@ -334,8 +334,14 @@ final class RunHost {
     return history.isGone(snapshot) || snapshot <= overUpTo;
   }
 
-  void leave() {
-    overUpTo = bank.pinned().stream().reduce(0L, Math::max);
+  /**
+   * @param unchecked whether a restored ledger may have forgotten the bank's return. The snapshots
+   *     then stay, since no release can be taken back
+   */
+  void leave(boolean unchecked) {
+    if (!unchecked) {
+      overUpTo = bank.pinned().stream().reduce(0L, Math::max);
+    }
     privacy.noteLeft();
     changed.fire();
   }

@@ -648,7 +648,7 @@ final class Uplink {
       } else if (welcome == null) {
         refusal = message.hasLeft() ? LinkTrouble.LEFT : message.getRefusal();
         if (message.hasLeft()) {
-          host.leave();
+          host.leave(message.getUnchecked());
         } else if (message.getStartOver()) {
           scheduler.start("forget the history", this::startOver);
         }

@@ -374,6 +374,20 @@ class GatewayTest {
     assertEquals(BankFault.BANK_REFUSED, sync(1L).getFault());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedBankReleasesItsSnapshotsUnlessTheMembersAreUnchecked(boolean unchecked) {
+    ledger.change(SnapshotRecord.newBuilder().addBanks("a").setVersion(1));
+    sync(1L);
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(1));
+    var left = ToBank.newBuilder().setLeft(true).setUnchecked(unchecked);
+    dials.get("c2").receiver.accept(left.build());
+    sim.runFor(Duration.ofSeconds(1));
+    assertTrue(gateway.hasLeft());
+    assertEquals(unchecked, node.bank().pinned().contains(1L));
+  }
+
   @Test
   void servesItsCopyOfAListWithoutAnyLink() {
     List<Entry> list = List.of(new Entry("b", RecordId.of(4), 2.5));

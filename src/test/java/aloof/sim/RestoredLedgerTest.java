@@ -156,13 +156,7 @@ class RestoredLedgerTest {
     Disasters.started(bank);
     line.sim.runFor(Duration.ofMinutes(1));
 
-    var question = Question.newBuilder().setSnapshot(forgotten).setNeighbors(5).build();
-    Optional<Integer> explained =
-        line.obtain(
-            () ->
-                line.trial.analyst.atAGateway(
-                    bank, gateway -> gateway.explain(question, List.of(RecordId.of(0))).size()));
-    assertEquals(Optional.of(1), explained);
+    assertExplains(forgotten);
     bank.gateways.values().forEach(each -> assertEquals(later, each.schemas().of(forgotten)));
 
     SnapshotRecord listed = line.obtain(() -> line.trial.analyst.client().snapshots(1)).getFirst();
@@ -175,6 +169,33 @@ class RestoredLedgerTest {
     }
     line.sim.runFor(Duration.ofSeconds(10));
     bank.gateways.values().forEach(each -> assertTrue(each.history().isGone(forgotten)));
+  }
+
+  @Test
+  void aBankThatHasReturnedSinceTheBackupKeepsItsSnapshots() {
+    var admit = ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank.name));
+    change(ChangeSettings.newBuilder().setRemove(bank.name));
+    line.sim.runFor(Duration.ofSeconds(10));
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    change(admit.clone());
+    line.sim.runFor(Duration.ofMinutes(1));
+    long snapshot = snapshotOfAList();
+    new LostHub(line.trial, disasters).loseAndRestore(backup);
+    change(admit.clone());
+    change(ChangeSettings.newBuilder().setResume(true));
+    line.sim.runFor(Duration.ofMinutes(1));
+
+    assertExplains(snapshot);
+  }
+
+  private void assertExplains(long snapshot) {
+    var question = Question.newBuilder().setSnapshot(snapshot).setNeighbors(5).build();
+    Optional<Integer> explained =
+        line.obtain(
+            () ->
+                line.trial.analyst.atAGateway(
+                    bank, gateway -> gateway.explain(question, List.of(RecordId.of(0))).size()));
+    assertEquals(Optional.of(1), explained);
   }
 
   private long snapshotOfAList() {
