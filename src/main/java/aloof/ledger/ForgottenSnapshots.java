@@ -109,6 +109,14 @@ public final class ForgottenSnapshots {
     }
   }
 
+  /**
+   * Lists one that the backup was still cutting. It may have become ready and got a list, which
+   * would lose its values if the banks heard that it was abandoned.
+   */
+  static void forget(SnapshotRecord cutting, History ledger) {
+    ledger.change(unrunnable(cutting).toBuilder().setState(State.READY).clearBanks().clearKey());
+  }
+
   /** Tells the banks that a snapshot is retired, if its record can't. */
   static void noteRetired(SnapshotRecord retired, History ledger) {
     if (retired.getBanksCount() == 0 && ledger.isForgotten(retired.getVersion())) {

@@ -395,6 +395,11 @@ public final class History {
         .toList();
   }
 
+  /** Newest first. It reads no file of the archive. */
+  synchronized List<Long> snapshotVersions() {
+    return newest(snapshots.keySet(), archive.snapshotVersions(), Integer.MAX_VALUE).toList();
+  }
+
   /** Whether any snapshot has ever been ready. */
   public synchronized boolean hasCutSnapshot() {
     return Stream.concat(

@@ -28,12 +28,41 @@ final class HistoryGaps {
 
   static void open(History history, long nowMillis, int format) {
     history.skipTo(nowMillis);
+    if (format > 5) {
+      forgetEarlierSnapshots(history);
+    }
     var gap =
         HistoryGap.newBuilder()
             .setLastRun(lastRun(history))
             .setLastSnapshot(lastSnapshot(history))
             .setResumedAt(format > 3 ? history.revision() : nowMillis / 1000);
     history.change(history.status().toBuilder().addGaps(gap));
+  }
+
+  /**
+   * The banks may also hold snapshots below the backup's last of which it knows too little: one
+   * that it was still cutting, or one that only a bank had which a rebuild has left out.
+   */
+  private static void forgetEarlierSnapshots(History history) {
+    long before = 0;
+    for (long version : history.snapshotVersions().reversed()) {
+      skipSnapshots(history, before, version);
+      before = version;
+    }
+    for (SnapshotRecord cutting : history.kept(SnapshotRecord.State.CUTTING)) {
+      skipSnapshots(history, cutting.getVersion() - 1, cutting.getVersion() + 1);
+      ForgottenSnapshots.forget(cutting, history);
+    }
+  }
+
+  /** Puts the snapshots between two numbers into a gap, unless there are none or one has them. */
+  private static void skipSnapshots(History history, long after, long before) {
+    if (after + 1 < before
+        && gaps(history)
+            .noneMatch(gap -> gap.getLastSnapshot() <= after && before <= gap.getResumedAt())) {
+      var gap = HistoryGap.newBuilder().setLastRun(before).setLastSnapshot(after);
+      history.change(history.status().toBuilder().addGaps(gap.setResumedAt(before)));
+    }
   }
 
   /** Makes the last gap reach past a revision of a ledger that was restored by a faster clock. */

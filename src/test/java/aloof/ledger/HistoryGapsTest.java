@@ -124,6 +124,32 @@ class HistoryGapsTest {
   }
 
   @Test
+  void aSnapshotThatTheBackupWasCuttingIsKeptForItsListUntilItIsRetired() {
+    long run = test.start(Ledger.OPERATOR, top(2));
+    ByteString inMidCut = test.ledger.save();
+    History copy = new History(new MemoryFiles());
+    History lagging = new History(new MemoryFiles());
+    feed(lagging);
+    test.commit(run);
+    feed(copy);
+    SnapshotRecord ready = test.ledger.snapshot(1);
+
+    for (int restores = 0; restores < 2; restores++) {
+      test.now += 10_000;
+      test.restore(inMidCut);
+      feed(copy);
+      assertEquals(ready, copy.snapshot(1).orElseThrow());
+    }
+    feed(lagging);
+    assertTrue(lagging.isGone(1));
+    assertEquals(SnapshotStatus.UNAVAILABLE, RunJson.of(test.ledger.snapshot(1)).status());
+
+    test.apply(LeaderTerm.command().setRetire(1));
+    feed(copy);
+    assertTrue(copy.isGone(1));
+  }
+
+  @Test
   void aBankCallsNoForgottenSnapshotReady() {
     History copy = new History(new MemoryFiles());
     test.commit(test.start(Ledger.OPERATOR, top(2)));

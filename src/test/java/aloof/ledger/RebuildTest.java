@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.coordinator.LeaderTerm;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
+import aloof.proto.ForgottenSnapshot;
 import aloof.proto.HistoryPage;
+import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerState;
 import aloof.proto.LinkHello;
 import aloof.proto.RunRecord;
@@ -122,6 +125,32 @@ class RebuildTest {
             });
     assertEquals(List.of(), ledger.history().status().getSchemasList());
     assertEquals(0.5, ledger.snapshot(1).getForgottenSchema().getSchema().getScales(0));
+  }
+
+  @Test
+  void aSnapshotThatOnlyABankHasWhichWasLeftOutCanBeRetired() {
+    TestLedger lost = new TestLedger();
+    lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2)));
+    lost.admit("west");
+    lost.commit(lost.start(Ledger.OPERATOR, TestLedger.top(2)));
+    History leftOut = new History(new MemoryFiles());
+    leftOut.follow(lost.history.page("a", 0, Long.MAX_VALUE), Ledger.FORMAT);
+    add("west", lost.history.page("west", 0, Long.MAX_VALUE).toBuilder());
+    TestLedger rebuilt = new TestLedger(files);
+    rebuilt.restore(finish("a", "b", "west").save());
+    Runnable feed =
+        () ->
+            leftOut.follow(
+                rebuilt.history.page("a", leftOut.revision(), Long.MAX_VALUE), Ledger.FORMAT);
+
+    feed.run();
+    var kept = ForgottenSnapshots.keptIn(leftOut);
+    assertEquals(List.of(1L), kept.stream().map(ForgottenSnapshot::getVersion).toList());
+    var holds = LedgerCommand.Holds.newBuilder().setBank("a").addAllForgotten(kept);
+    rebuilt.apply(LeaderTerm.command().setHolds(holds));
+    rebuilt.apply(LeaderTerm.command().setRetire(1));
+    feed.run();
+    assertTrue(leftOut.isGone(1));
   }
 
   @Test
