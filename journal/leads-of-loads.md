@@ -37,17 +37,10 @@ Reviewers of 0.5.0, all models, had read these in the code, or the journal had a
 | A feed whose last load before 0.5.0 saw half its table | [No safe fix](what-a-feed-cannot-know.md). Those rows look like new ones |
 | A Zstandard file that is cut between two frames | No safe fix. It is a whole file, since the format has no last mark |
 | A JSON manifest counts two paths as one, and checksums are not compared | [Both](bugs/chase-json-manifest-misses-namesake.md) [fixed](bugs/chase-checksum-list-misses-cut-file.md). A missing name unlike all others is still not taken for a file's |
-<<<<<<< ours
-| A deletion reads dotted versions day first, and has no `--time-format` | [Open](bugs/loads-deletion-reads-dotted-versions-day-first.md) |
+| A deletion reads dotted versions day first, and has no `--time-format` | [Fixed](bugs/loads-deletion-reads-dotted-versions-day-first.md) |
 | A Hive transaction past ten million that reads as a date | [Open](bugs/sources-listed-file-not-missed.md), with no safe fix. Sound folders have such names |
 | A refill of a foreign table that also empties a count | [Open](bugs/sources-refilled-foreign-table-loads-in-part.md), with no safe fix. The table was then as small in two of [three looks](known-sources.md) as one that has shrunk, and any further count can meet a refill too. No stored record is lost, and such a source completes no day without `--accept-hidden-rows` |
 | A load without `--key` that died under 0.5.0 is not resumed | [Open](bugs/loads-dead-load-is-not-resumed-after-the-upgrade.md). Its pieces have other names now, so it would send all again. Its copy stays for a day, as the manual says of any. `compact --end-undo` now names such loads, and the upgrade's steps end them. Ending them unasked would end running loads too |
-=======
-| A deletion reads dotted versions day first, and has no `--time-format` | [Fixed](bugs/loads-deletion-reads-dotted-versions-day-first.md) |
-| A Hive transaction past ten million that reads as a date | No safe fix. Sound folders have such names |
-| A refill of a foreign table that also empties a count | No safe fix, by reading. The table was then as small in two of [three looks](known-sources.md) as one that has shrunk, and any further count can meet a refill too. No stored record is lost, and such a source completes no day without `--accept-hidden-rows` |
-| A load without `--key` that died under 0.5.0 is not resumed | Left. Its pieces have other names now, so it would send all again. Its copy stays for a day, as the manual says of any. `compact --end-undo` now names such loads, and the upgrade's steps end them. Ending them unasked would end running loads too |
->>>>>>> theirs
 | Up to five card numbers, or a small share, pass as ids | No safe fix. One in ten other numbers looks the same |
 
 The old files on [a widened id](bugs/clients-widened-id-revives-records.md), [an idle poll](bugs/feeds-old-idle-poll-defeats-undo.md), [another type](bugs/feeds-other-type-revives-newest-rows.md), [sound CSV](bugs/files-sound-csv-refused.md) and [a footer](bugs/conn-footer-lets-totals-load.md) say "Open" only of 0.4.0. None of their tests is still expected to fail.
