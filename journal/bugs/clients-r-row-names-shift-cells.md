@@ -1,6 +1,6 @@
 # R's row names shifted every cell
 
-**Found by** the tester of clients, a model.
+Open in part. **Found by** the tester of clients, a model.
 
 **Showed as** A file of `write.table` with an empty last column loaded its row names as ids, and overwrote record 1.
 

@@ -1,6 +1,6 @@
 # A sound file was refused as one with R's row names
 
-**Found by** a review, by a model. It came with 519daca7, [a fix of row names](clients-r-row-names-shift-cells.md).
+**Reported by** a model. It came with 519daca7, [a fix of row names](clients-r-row-names-shift-cells.md).
 
 **Showed as** exit 2 for a CSV file whose ids count from 1 and whose rows, but not its header, end in a separator. Release 0.5.0 loaded it, and no option did now.
 
