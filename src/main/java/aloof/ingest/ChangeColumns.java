@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Where a table has its rows' versions and operations.
  *
  * @param asVersion reads a version by the event time's format, if it is spelled so
+ * @param numbersAreTimes whether it reads numbers so too, which changes their order
  * @param mayBeDate whether a version that is read as a number may be a date in that format
  * @param op a column, or {@link ColumnMap#NONE}
  * @param update Snowflake's column that marks the rows of updates, or {@link ColumnMap#NONE}
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 record ChangeColumns(
     int version,
     UnaryOperator<@Nullable Object> asVersion,
+    boolean numbersAreTimes,
     Predicate<@Nullable Object> mayBeDate,
     int op,
     int update,
@@ -76,6 +78,7 @@ record ChangeColumns(
     return new ChangeColumns(
         version,
         delete ? times::asDeletionsVersion : isTime ? times::asVersion : times::asOtherVersion,
+        (delete || isTime) && times.ordersVersions(),
         delete || isTime ? _ -> false : times::isUnsortedDate,
         op,
         update,

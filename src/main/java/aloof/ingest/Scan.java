@@ -232,6 +232,16 @@ final class Scan implements AutoCloseable {
     return options.spelling() == null && layout(table).features().stream().anyMatch(table::isText);
   }
 
+  /** Whether a version that is a number becomes a time. */
+  boolean readsNumbersAsTimes(SqlTable table) {
+    ChangeColumns changes = changeColumns(table, layout(table));
+    return changes != null && changes.numbersAreTimes();
+  }
+
+  private @Nullable ChangeColumns changeColumns(Table table, ColumnMap layout) {
+    return ChangeColumns.of(table, versioning, layout, options.timeColumn(), times, delete, filter);
+  }
+
   /** Those that it would read. Empty if it {@link #needsOtherRows}. */
   Optional<SortedSet<Integer>> selfContainedColumns(SqlTable table) {
     ColumnMap layout = layout(table);
@@ -239,8 +249,7 @@ final class Scan implements AutoCloseable {
       return Optional.empty();
     }
     SortedSet<Integer> columns = layout.wanted();
-    ChangeColumns changes =
-        ChangeColumns.of(table, versioning, layout, options.timeColumn(), times, delete, filter);
+    ChangeColumns changes = changeColumns(table, layout);
     columns.addAll(changes == null ? List.of() : changes.own());
     return Optional.of(columns);
   }
@@ -259,8 +268,7 @@ final class Scan implements AutoCloseable {
 
   private void readPart(Table table, Consumer<Batch> sink) {
     ColumnMap layout = layout(table);
-    ChangeColumns changes =
-        ChangeColumns.of(table, versioning, layout, options.timeColumn(), times, delete, filter);
+    ChangeColumns changes = changeColumns(table, layout);
     SortedSet<Integer> wanted = layout.wanted();
     if (layout.list() != ColumnMap.NONE) {
       beforeList.run();

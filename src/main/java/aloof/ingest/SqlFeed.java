@@ -128,8 +128,12 @@ final class SqlFeed implements Loader.Source {
       var grounds = new PollGrounds(query.asLong(), noUndo ? parse(last).getGrounded() : 0);
       var made = new FeedReading(bank, rules, last, grounds, scan, table, mark);
       reading = made;
-      made.sum(feed.trustsVersions());
-      if (last.value().isEmpty() || feed.fromStart() || adoption.comparesAll()) {
+      // A range of such versions is no range of the column, so no query can ask for it.
+      boolean unsorted = !MarkColumn.isTime(mark.kind()) && scan.readsNumbersAsTimes(table);
+      if (!unsorted) {
+        made.sum(feed.trustsVersions());
+      }
+      if (unsorted || last.value().isEmpty() || feed.fromStart() || adoption.comparesAll()) {
         made.readAll(sink);
       } else {
         // An undo may have taken back a change that had kept its version.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Versions that are spelled like the event times. */
 class TimesAsVersionsTest {
@@ -82,6 +83,12 @@ class TimesAsVersionsTest {
     assertEquals(
         List.of(Version.of(202603091000L)),
         versions("id,a,b,at\n1,2,3,202603091000\n", "yyyyMMddHHmm"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'1'yyMMdd", "1yyMMdd"})
+  void alsoAfterAFixedDigit(String format) throws IOException {
+    assertEquals(List.of(Version.of(1260309)), versions("id,a,b,at\n1,2,3,1260309\n", format));
   }
 
   @Test

@@ -510,6 +510,25 @@ abstract class WatermarkCases {
     assertEquals(List.of(11, 12), night());
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"'1'yyMMdd, 1261130, 1261231, 1271001", "MMddyyyy, 11302026, 12312026, 10012027"})
+  void anIntegerMayBeBothWatermarkAndTime(String format, int first, int second, int third)
+      throws SQLException {
+    table("int");
+    reading = Scanned.options("timeColumn", "mark", "timeFormat", format);
+    insert("(1, %d), (2, %1$d)".formatted(first));
+    assertEquals(List.of(1, 2), night());
+    bank.delete(2);
+    insert("(3, %d)".formatted(second));
+    assertEquals(List.of(3), night());
+    database.execute("INSERT INTO t (id, mark, a) VALUES (3, %d, 7)".formatted(third));
+    assertEquals(List.of(3), night());
+    assertEquals(List.of(), night());
+    assertEquals(7.0, bank.records().get(3).getFirst());
+  }
+
   @Test
   void aTableThatIsRefilledInStepsRevivesNothing() throws SQLException {
     table("int");

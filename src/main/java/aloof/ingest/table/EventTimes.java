@@ -38,8 +38,9 @@ public final class EventTimes {
   /** As spreadsheets and C's %g round. Java, Python and R leave out only the final zeros. */
   private static final Pattern ROUNDED = Pattern.compile(".*E\\+\\d+|\\d(\\.\\d{1,5})?e\\+\\d+");
 
-  /** Digits that sort as their times do. */
-  private static final Pattern YEAR_FIRST = Pattern.compile("[yu]+(MMdd|DDD)H*m*s*(\\.?S+)?");
+  /** Digits that sort as their times do. Fixed ones may come first, as IBM i's century does. */
+  private static final Pattern YEAR_FIRST =
+      Pattern.compile("('\\d+'|\\d*)[yu]+(MMdd|DDD)H*m*s*(\\.?S+)?");
 
   private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{2,4}\\b.*");
 
@@ -80,6 +81,11 @@ public final class EventTimes {
     } catch (DateTimeException | ArithmeticException | NumberFormatException _) {
       throw notTime();
     }
+  }
+
+  /** Whether {@link #asVersion} makes times of numbers. */
+  public boolean ordersVersions() {
+    return ordersVersions;
   }
 
   /** The time that the user's pattern finds, in no zone but the text's own. Else the same cell. */
