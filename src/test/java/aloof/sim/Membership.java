@@ -231,8 +231,11 @@ final class Membership {
     if (mayHaveMisfits(site)) {
       causes.add(" has records that don't fit");
     }
+    // The ledger's stricter policy also overrules a looser change since the loss.
     if (missedItsSchema(site, snapshot)
-        && (site.takesAnySchemaSince >= asked || books.lostSince(site.takesAnySchemaSince))) {
+        && (site.takesAnySchemaSince >= asked
+            || books.lostSince(site.takesAnySchemaSince)
+            || (books.rolledBack && books.mayHaveBeenBehindSince(site.takesAnySchemaSince)))) {
       causes.add(" has not agreed to the snapshot's schema");
     }
     // A snapshot from before its time.
