@@ -38,13 +38,14 @@ Each of 200 loaders had 1,500 rows, and all started at once.
 | Fixes 1 to 3, nodes warm | 196 committed within 168 s, and 4 failed at their first handshake | None new | After those 4 were repeated: committed in 50 s, and equal to the pooled one |
 | With patience from the first failure, nodes cold | 144 committed within 315 s, and 56 failed so | None new | Not run to its end |
 | a6c16962: fix 4, except for the confirmation. Nodes cold | 198 were confirmed within 543 s. 2 were stored, and gave up on the confirmation | None new up to 500 s: the leader kept its first link | After those 2 were repeated: committed in 138 s, and equal to the judge's |
+| 309762df: all four. Nodes cold, and other trials on the same cores | All 200 were confirmed within 685 s | Not read, but the leader kept its first link throughout | Committed in 77 s, and equal to the judge's |
 
-The host, not a member, was the limit in that trial. Its load was 500 to 900, with 90,000 sockets open, since each loader and each node comes to call every node. A member used 34 to 42% of its core.
+The host, not a member, was the limit in the last two trials. Its load was 500 to 900, with 90,000 sockets open, since each loader and each node comes to call every node. A member used 34 to 42% of its core.
 
 A consortium of 50 banks of two machines, on a6c16962, took its 50 loads of 1,000 to 9,000 rows at once, within 33 s. Its list committed in 52 s, and equalled the judge's.
 
-**Still open.** The fix of the confirmation has not run with 200 loaders.
-Those loads were small, and so went as bundles. A real first load has a piece for each of 800 partitions. A trial of that used up the host's 32,768 process ids, since a loader has a thread for each machine.
+**Not shown.** Those loads were small, and so went as bundles. A real first load has a piece for each of 800 partitions. A trial of that used up the host's 32,768 process ids, since a loader has a thread for each machine.
+An earlier trial of 309762df was ended by our own guard at 29,000 threads, with 44 loads confirmed and none failed. The one in the table peaked at 30,935.
 No trial of 55c1e011 got as far as its loads, for lack of CPU.
 
 ## Tests and cost
