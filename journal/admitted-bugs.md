@@ -116,7 +116,7 @@ The second reader tried to refute each argument that a limit has no safe fix. Al
 | An insert at its deletion's version | Refuse one whose values differ from the deleted row's | Holds. An update and its deletion may share a version and come in either order |
 | Totals, second headers, a cut between frames or rows, a few card numbers, hidden rows, half an old feed, unmarked halves | Look for any byte that differs from a sound source's | Hold. None does |
 | A Hive transaction that reads as a date | Refuse all such names | Holds as a trade. It takes ten million writes to one table, while folders that are named by dates are common |
-| A dropped record's export has its old score beside its new values | Give the earlier list's values, or none | **Doesn't hold as an impossibility.** The old score [now has its own column](bugs/export-gives-old-score-to-new-values.md) |
+| A dropped record's export has its old score beside its new values | Give the earlier list's values, or none | **Doesn't hold as an impossibility.** It [now has the earlier values](bugs/export-gives-old-score-to-new-values.md) |
 | A late night without the spare leaves the next the rest of a cap | Let the next borrow from the one after | Holds. That is the spare night, which the bank's auditors have not agreed to |
 | A cold rerun needs records that the warm night didn't | | Holds. That is what `--cold` asks for |
 | A late row fetches the whole table | Sum the rows by ranges in the database | **Refuted:** 0.5.0 [does so](settled-ranges.md) |

@@ -2,14 +2,14 @@
 
 **Found by** a tester of the API, a model.
 
-**Showed as** A mistyped amount was listed, corrected and so dropped. Its row had the corrected amount, and as `score` that of the mistyped one. The JSON of `/review`, `/next` and `/record` had the same beside new times, attributes and own-bank scores.
+**Showed as** A mistyped amount was listed, corrected and so dropped. Its row had the corrected amount, and as `score` that of the mistyped one.
 
-**Cause** `score` was of this list in one row, and of the earlier list in another.
+**Cause** The score was of the earlier list, and the values of this one's snapshot.
 
-**Fix** A dropped record has no `score`. The earlier one is its `lastScore`, as the page has always called it. So every field is of this list's snapshot unless its name says otherwise.
+**Fix** The values are read from the snapshot that was scored (`ExportedRecords`), and are absent once that is retired. The time and attributes stay the current ones, by which the filters and cases go. They are no part of a score.
 
-**Options** The first answer was a sentence in the manual, since we had looked only at the values. Reading those from the earlier snapshot would change the row when that is retired, and mix two schemas in one file.
+**What failed** The first answer was a sentence in the manual. The second moved the score to a new field, `lastScore` (0984de32). That broke programs which read `score` as 0.5.0's API describes it: the script `guards-list-read-without-access-log` ended in a `KeyError`.
 
-**Test** `LoadsPageTest.aCorrectedRecordsValuesDoNotGetItsOldScore`, which failed first.
+**Test** `LoadsPageTest.aCorrectedRecordsValuesDoNotGetItsOldScore`, whose asserts changed with the fix, and fail on 0984de32's.
 
-**Cost** A program that read a dropped record's `score` must read the new field.
+**Cost** An export with own dropped records reads a second snapshot. In CSV it has only the features of this list's schema.

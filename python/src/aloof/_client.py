@@ -156,8 +156,7 @@ class Client:
                 "note": "string",
                 "verdict_revision": "Int64",
                 "time": TIME,
-            }
-            | ({"last_score": "float64"} if filters.get("change") in ("dropped", "all") else {}),
+            },
         )
         attributes = [row.get("attributes", {}) for row in rows]
         add_named(frame, "attribute_", review["attributes"], attributes, "string")

@@ -96,11 +96,7 @@ export function Rows({ review, filter, openId, colleaguesOn }: Props) {
           'ids',
         ],
         ...(mine ? review.attributes.slice(0, ATTRIBUTES_SHOWN).map(attributeColumn) : []),
-        [
-          filter.change === 'dropped' ? 'Last score' : 'Score',
-          (row) => score(row.score ?? row.lastScore ?? 0),
-          'number',
-        ],
+        [filter.change === 'dropped' ? 'Last score' : 'Score', (row) => score(row.score ?? 0), 'number'],
         mine &&
           review.attributes.length < 2 && [
             'Own-bank',

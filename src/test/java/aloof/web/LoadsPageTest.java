@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.Eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -231,16 +232,21 @@ class LoadsPageTest extends OneBankPages {
             .formatted(run, before.path("run").asString());
 
     JsonNode row = admin.get(export + "&format=json").ok().at("/rows/0");
-    assertEquals(9, row.at("/values/amount").asDouble());
-    assertFalse(row.has("score"));
     double score = before.at("/outliers/0/score").asDouble();
-    assertEquals(score, row.path("lastScore").asDouble());
+    assertEquals(score, row.path("score").asDouble());
+    assertEquals(9_000_000, row.at("/values/amount").asDouble());
     List<String> sheet = admin.get(export + "&format=plain-csv").is(200).text().lines().toList();
-    assertTrue(sheet.get(1).startsWith(",bank-01,typo,,dropped,1,"), sheet.get(1));
-    int column = List.of(sheet.getFirst().split(",", -1)).indexOf("last_score");
-    assertEquals(score, Double.parseDouble(sheet.get(1).split(",", -1)[column]));
+    List<String> names = List.of(sheet.getFirst().split(",", -1));
+    String[] cells = sheet.get(1).split(",", -1);
+    assertEquals(score, Double.parseDouble(cells[names.indexOf("score")]));
+    assertEquals(9_000_000, Double.parseDouble(cells[names.indexOf("amount")]));
     visit(admin, "admin", "list/" + run + "?change=dropped");
     browser.shows("main", "Last score", "typo");
+
+    cluster.run("retire", "--snapshot", before.path("snapshot").asLong()).ok();
+    Eventually.holds(
+        "the retired values are gone",
+        () -> !admin.get(export + "&format=json").ok().required("rows").required(0).has("values"));
   }
 
   /** Last, since it ends the others' undos. */

@@ -31,9 +31,6 @@ final class ListExport {
     if (review.run().perBank() != null) {
       columns.add(new Column<>("bank_rank", Row::bankRank));
     }
-    if (review.rows().stream().anyMatch(row -> row.lastScore() != null)) {
-      columns.add(new Column<>("last_score", Row::lastScore));
-    }
     columns.add(new Column<>("time", Row::time));
     review.attributes().forEach(name -> addNamed(columns, "attribute_", name, Row::attributes));
     review.features().forEach(name -> addNamed(columns, "feature_", name, Row::values));

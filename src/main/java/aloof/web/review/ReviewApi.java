@@ -12,7 +12,6 @@ import aloof.ledger.RunJson.Run;
 import aloof.model.Entry;
 import aloof.model.PastedId;
 import aloof.model.RecordId;
-import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Explanation;
 import aloof.web.audit.AccessRecorder;
@@ -22,6 +21,7 @@ import aloof.web.http.Problem;
 import aloof.web.http.Reply;
 import aloof.web.http.Route;
 import aloof.web.http.Route.Parameter;
+import aloof.web.review.Comparison.Change;
 import aloof.web.review.Comparison.Line;
 import aloof.web.review.Explanations.Found;
 import aloof.web.review.ListedRecords.Details;
@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The analyst's view of a list: filtered, compared, explained and exported. */
@@ -262,25 +263,28 @@ public final class ReviewApi {
   private Reply export(Call call) {
     Compared list = compared(call);
     ReviewFilter filter = ReviewFilter.of(call, list, reviews);
-    Optional<Schema> schema =
-        reviews.retired(list) ? Optional.empty() : Optional.of(reviews.schema(list));
-    // A blank cell would pass for an empty value.
-    Map<RecordId, Details> stored =
-        schema.isEmpty()
-            ? Map.of()
-            : reviews.withValues(list, filter.passing(list, reviews), reviews.requireDetails(list));
-    List<String> features = schema.map(Schema::names).orElse(List.of());
+    Map<Boolean, List<Line>> byDropped =
+        filter.passing(list, reviews).stream()
+            .filter(line -> reviews.own(line.entry()))
+            .collect(Collectors.partitioningBy(line -> line.change() == Change.DROPPED));
+    ExportedRecords now =
+        ExportedRecords.of(reviews, list, byDropped.getOrDefault(false, List.of()));
+    List<Line> dropped = byDropped.getOrDefault(true, List.of());
+    // A dropped record's score is the earlier list's, so its values must be too.
+    ExportedRecords before =
+        list.previous() == null || dropped.isEmpty()
+            ? ExportedRecords.NONE
+            : ExportedRecords.of(reviews, reviews.of(list.previous(), Optional.empty()), dropped);
     Found found = reviews.explained(list, EXPORT_PATIENCE);
     Function<Line, Row> whole =
         line -> {
-          Details details = reviews.own(line.entry()) ? stored.get(line.entry().id()) : null;
-          return reviews
-              .row(list, line, found, stored)
-              .withValues(features, details == null ? null : details.values());
+          Row row = reviews.row(list, line, found, now.details());
+          ExportedRecords scored = line.change() == Change.DROPPED ? before : now;
+          return reviews.own(line.entry()) ? scored.addValues(row, line.entry().id()) : row;
         };
     return exports.make(
         list.lines().size(),
-        features.size(),
+        now.features().size(),
         () ->
             recordedFile(
                 call,
@@ -289,7 +293,7 @@ public final class ReviewApi {
                     list,
                     filter,
                     found,
-                    schema.isPresent(),
+                    !now.features().isEmpty(),
                     lines -> lines.stream().map(whole).toList())));
   }
 
@@ -299,7 +303,7 @@ public final class ReviewApi {
     String filters = call.queryWithout(VALUE);
     recorder.exported(call.account(), call.address(), RunFinder.id(list.run()), filters);
     if (list.previous() != null
-        && review.rows().stream().anyMatch(row -> row.change() == Comparison.Change.DROPPED)) {
+        && review.rows().stream().anyMatch(row -> row.change() == Change.DROPPED)) {
       recorder.exported(call.account(), call.address(), RunFinder.id(list.previous()), filters);
     }
     return file;

@@ -28,9 +28,8 @@ record Row(
         @Nullable Integer bankRank,
     String bank,
     String id,
-    @JsonPropertyDescription("The pooled score, if the record is listed.") @Nullable Double score,
-    @JsonPropertyDescription("A dropped record's in the earlier list, perhaps with other values.")
-        @Nullable Double lastScore,
+    @JsonPropertyDescription("The pooled score. A dropped record has its earlier one.")
+        @Nullable Double score,
     @Nullable Change change,
     @Nullable Integer previousRank,
     @Nullable Integer previousBankRank,
@@ -42,7 +41,8 @@ record Row(
         @Nullable String pseudonym,
     @JsonPropertyDescription("The event time.") @Nullable Instant time,
     @JsonPropertyDescription("Those that are not empty.") @Nullable Map<String, String> attributes,
-    @JsonPropertyDescription("Only in an export: the features as loaded, but for empty ones.")
+    @JsonPropertyDescription(
+            "Only in an export: the features that were scored, but for empty ones.")
         @Nullable Map<String, Double> values) {
 
   @JsonTypeName("FeatureValue")
@@ -94,7 +94,6 @@ record Row(
         bank,
         id,
         score,
-        lastScore,
         change,
         previousRank,
         previousBankRank,
