@@ -10,3 +10,15 @@ that 0.5.0 took in mid-restore goes on. A part is taken at the same offsets as b
 `RestorerTest.aStagedStateTakesItsOwnSizeOnDisk` found 299,983 bytes for a state of 23,983, and now finds the 23,983.
 
 The state is hashed once more at the end. It is still on disk three times for a while: in the log, as parts, and in the next snapshot.
+
+## At the documented limits
+
+One trial on 309762df, with a bank of three, each with the heap of a 4 GiB machine. It had 200,000 verdicts and 100,000 replaced ones, all with notes of 1,000 characters, and 9,993 snapshots with 268 loads between them.
+
+| | Threads of a node | Mappings | MiB on its disk |
+|---|---|---|---|
+| With all verdicts | 97 to 119 | 518 to 556 | 350 |
+| With all snapshots too | 87 to 102 | 520 to 570 | 348 |
+| After a restore from its backup of 330 MiB | 89 to 98 | 485 to 516 | 664, which was also the peak in samples 0.2 s apart |
+
+The restore took about a minute. It gave back 200,000 verdicts, and a cold run of the last snapshot had the same digest. The disk had no limit, and the loads were small.

@@ -276,7 +276,7 @@ public final class Ledger implements StateMachine {
       authors.begin(lead.getLedgerId(), history.revision());
     }
     if (command.getFormat() > 4 && spendings.all().isEmpty()) {
-      spendings.seed(history, command.getNow());
+      spendings.seed(history, command.getNow(), command.getFormat());
     }
     boolean upgrades = command.getFormat() > 1 && history.status().getRevision() == 0;
     if (upgrades) {

@@ -48,8 +48,11 @@ public final class Spendings {
             .build();
   }
 
-  /** Before format 5 only the runs' tallies had the counts, by the coordinators' clock. */
-  synchronized void seed(History history, long now) {
+  /**
+   * In a rebuilt ledger, and before format 5, only the runs' tallies have the counts, by the
+   * coordinators' clock.
+   */
+  synchronized void seed(History history, long now, int format) {
     Map<String, BankSpending.Builder> found = new TreeMap<>();
     history.walkRuns(
         run -> {
@@ -59,20 +62,21 @@ public final class Spendings {
           for (BankTally tally : run.getTally().getBanksList()) {
             found
                 .computeIfAbsent(tally.getBank(), _ -> BankSpending.newBuilder())
-                .addRuns(tallied(run, tally));
+                .addRuns(tallied(run, tally, format));
           }
           return run.getRequestedAt() > now - KEPT_MILLIS;
         });
     found.forEach((bank, spending) -> add(bank, spending.build()));
   }
 
-  private static RunSpending tallied(RunRecord run, BankTally tally) {
+  private static RunSpending tallied(RunRecord run, BankTally tally, int format) {
     long records = tally.getDisclosedRecords();
     long ofAllBanks =
         run.getTally().getBanksList().stream().mapToLong(BankTally::getDisclosedRecords).sum();
-    // A scheduled run's count of the day left out the night before.
+    // A scheduled run's count of the day left out the night before, and newer tallies have none.
+    // The day's distinct records are then bounded only by the sum of its runs.
     long inDay =
-        run.getRequestedBy().equals(Ledger.SCHEDULE)
+        run.getRequestedBy().equals(Ledger.SCHEDULE) || (format > 5 && tally.getRecordsInDay() == 0)
             ? Long.MAX_VALUE
             : Math.max(records, tally.getRecordsInDay());
     RunSpending.Builder spent =

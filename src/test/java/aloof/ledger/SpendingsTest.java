@@ -42,6 +42,20 @@ class SpendingsTest {
   }
 
   @Test
+  void talliesDoNotPassForOneRunsRecordsRepeated() {
+    History history = new History(new MemoryFiles());
+    for (long number = 1; number <= 2; number++) {
+      RunRecord.Builder run =
+          RunRecord.newBuilder().setStatus(RunRecord.Status.CANCELLED).setRequestedAt(DAY);
+      run.setEndedAt(DAY).getQuestionBuilder().setRun(number);
+      run.getTallyBuilder().addBanksBuilder().setBank("a").setDisclosedRecords(70);
+      history.change(run);
+    }
+    spendings.seed(history, DAY, Ledger.FORMAT);
+    assertTrue(spendings.of("a").getRuns(1).getInDay() >= 140);
+  }
+
+  @Test
   void anUpgradeTakesTheCountsFromTheTallies() {
     History history = new History(new MemoryFiles());
     RunRecord.Builder run =
@@ -50,7 +64,7 @@ class SpendingsTest {
     run.getTallyBuilder().addBanksBuilder().setBank("a").setDisclosedRecords(70);
     run.getTallyBuilder().addBanksBuilder().setBank("b").setDisclosedRecords(9).setFromAllowance(4);
     history.change(run);
-    spendings.seed(history, DAY);
+    spendings.seed(history, DAY, Ledger.FORMAT);
     RunSpending onCap = spendings.of("a").getRuns(0);
     assertEquals(List.of(70L, 9L), List.of(onCap.getRecords(), onCap.getPoints()));
     assertTrue(onCap.hasAccount());

@@ -432,9 +432,13 @@ public final class RunLimits implements DisclosureLog {
     return spending.inDay(now, Night.none(history), SharedDay.ALWAYS).size();
   }
 
-  /** What is spent and the ledger lacks, as it does after its own restore. */
+  /**
+   * What is spent and the ledger lacks, as it does after its own restore. Counts without a time are
+   * from the runs' tallies, which know no accounts and no records that runs had in common.
+   */
   public Optional<BankSpending> unreported(BankSpending kept) {
-    Map<Long, RunSpending> known = Maps.uniqueIndex(kept.getRunsList(), RunSpending::getRun);
+    Map<Long, RunSpending> known =
+        kept.hasTime() ? Maps.uniqueIndex(kept.getRunsList(), RunSpending::getRun) : Map.of();
     return counting.take(
         () -> {
           spending = spending.advanced();

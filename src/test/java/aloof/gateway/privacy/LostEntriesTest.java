@@ -132,6 +132,19 @@ class LostEntriesTest {
   }
 
   @Test
+  void aLedgerThatHasOnlyTalliesIsToldTheRest() {
+    assertEquals(30, bank.draw(bank.run("operator"), 30));
+    assertEquals(40, bank.draw(bank.run("operator"), 40));
+    BankSpending whole = bank.ledger.of("a");
+    assertTrue(bank.privacy.limits().unreported(whole).isEmpty());
+
+    var tallies = BankSpending.newBuilder().addAllRuns(whole.getRunsList()).build();
+    BankSpending told = bank.privacy.limits().unreported(tallies).orElseThrow();
+    assertEquals(70, told.getRuns(1).getInDay());
+    assertEquals(whole.getAccounts().getVersion(), told.getAccounts().getVersion());
+  }
+
+  @Test
   void aRunThatIsStillRunningCountsToo() {
     assertEquals(70, bank.draw(bank.run("operator"), 70));
     bank.putBack(backup);
