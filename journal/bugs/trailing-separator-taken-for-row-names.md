@@ -9,11 +9,11 @@
 **Fix.**
 
 - The cells must differ in all of the file's first million characters. Real amounts repeat there.
-- A file whose time column holds times as it stands, and only other things when shifted, has no row names.
+- Nor are they ids if they are the time column's and read as times, the next field's don't, and a feature would be all empty.
 - What is left has the very bytes of R's file. It is refused with `--trailing-separator`, which settles it, also in the API and on the page.
 
 **Not chosen.** Loading every file whose shifted reading breaks the schema, or whose second field is in no order. Each would again store some of R's files under the wrong ids with exit 0.
 
-**Cost.** A short file with ids from 1 and only different integers in its second field still needs the option. One more of R's files is misread: one whose required last feature is all empty, whose ids aren't serial, and which repeats an id after row 100.
+**Cost.** A short file with ids from 1 and only different integers in its second field still needs the option, as does one with a spare numeric column at its end. One more of R's files is misread: one whose required last feature is all empty, whose ids aren't serial, and which repeats an id after row 100.
 
 **Tests.** In `TrailingSeparatorsTest`, `amountsThatRepeatOnlyLateAreNoIds`, `timesShowWhereTheCellsBelong` and `aFileWithBothReadingsNamesItsOption` failed before the fix. `CsvDeclarationsTest` has the command and the API.

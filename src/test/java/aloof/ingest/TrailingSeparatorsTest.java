@@ -52,6 +52,16 @@ class TrailingSeparatorsTest {
     assertRefused("row names", () -> Scanned.of(AB, named, seconds));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0000-00-00", "01/02/2026", "1767225600"})
+  void aDateBeforeUnreadableTimesExcusesNoRowNames(String at) throws IOException {
+    var timed = options("timeColumn", "at");
+    Path note = numbered("id,a,b,day,at,note", 20, row -> 5000 + row + ",1,2,2026-01-01," + at);
+    assertRefused("row names", () -> Scanned.of(AB, note, timed));
+    Path feature = numbered("id,a,day,at,b", 20, row -> 5000 + row + ",1,2026-01-01," + at);
+    assertRefused("row names", () -> Scanned.of(AB, feature, timed));
+  }
+
   @Test
   void aFileWithBothReadingsNamesItsOption() throws IOException {
     Path file = numbered("id,a,b", 20, row -> row * 37 + ",1.5");

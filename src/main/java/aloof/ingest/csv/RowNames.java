@@ -56,18 +56,19 @@ final class RowNames {
     if (numbered && !columns.textIds() && columns.id == 0 && rows.quotesOnlyFirst()) {
       return true;
     }
-    if (timesFitOnlyUnshifted() || !shifted(columns.id).stream().allMatch(this::couldBeId)) {
+    if (!shifted(columns.id).stream().allMatch(this::couldBeId)) {
       return false;
     }
     boolean records =
         columns.ofFeatures().mapToObj(this::shifted).allMatch(RowNames::couldBeFeature);
     return (records && (columns.ofFeatures().findAny().isPresent() || numbered))
-        || (numbered && hidesEmptyFeatures());
+        || (numbered && hidesEmptyFeatures() && !shiftedIdsAreTheTimes());
   }
 
-  private boolean timesFitOnlyUnshifted() {
+  /** Times differ as ids do. Elsewhere a time column shows nothing, since it may follow a date. */
+  private boolean shiftedIdsAreTheTimes() {
     int column = options.timeColumn() == null ? -1 : columns.column(options.timeColumn());
-    if (column < 0) {
+    if (column != columns.id + 1) {
       return false;
     }
     var times = new EventTimes(options.timeFormat(), options.zone());
