@@ -128,6 +128,16 @@ class SplitUpdatesTest {
   }
 
   @Test
+  void orALoadIsUndoneWhoseReplayStands() throws IOException {
+    load(insert(1));
+    load(before(1));
+    String first = bank.client().loads(1).getFirst().getKey();
+    load(before(1));
+    bank.client().undo(first);
+    assertRefused("together", () -> load(after(11)));
+  }
+
+  @Test
   void aChangeToAnIdWhoseDeletionCameLateIsAppliedByTheLoadOfBoth() throws IOException {
     load(insert(1), insert(7));
     String deletion = row(7, 2, "DELETE", "FALSE");
@@ -174,30 +184,15 @@ class SplitUpdatesTest {
     }
   }
 
-  @Test
-  void aChangeIsRefusedIfAPlainLoadHasAlreadyStoredItsNewRow() throws IOException {
-    load(insert(1));
-    bank.store(7, 2, 2);
-    assertRefused("ISUPDATE false", () -> load(before(1), after(7)));
-    load(after(7));
-    assertRefused("together", () -> load(before(1)));
-    load(row(1, 2, "DELETE", "FALSE"));
-    assertEquals(Map.of(7, 2), held());
-  }
-
-  @Test
-  void orHasBroughtBackTheIdThatTheSourceHadDeleted() throws IOException {
-    load(insert(1), row(7, 1, "DELETE", "FALSE"));
-    bank.store(7, 3, 3);
-    assertRefused("ISUPDATE false", () -> load(before(1), after(7)));
-  }
-
-  @Test
-  void butUpdatesOfAPlainLoadsRecordsMayBeCutAnywhere() throws IOException {
-    bank.store(1, 1, 1);
-    bank.store(7, 1, 1);
-    load(before(1), after(7));
+  /** At 2, the updates change nothing that is stored. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void updatesOfAPlainLoadsRecordsMayBeCutAnywhere(int exported) throws IOException {
+    bank.store(1, exported, exported);
+    bank.store(7, exported, exported);
+    load(before(1));
     load(after(1), before(7));
+    load(after(7));
     assertEquals(Map.of(1, 2, 7, 2), held());
   }
 
@@ -227,12 +222,12 @@ class SplitUpdatesTest {
         "log's position", () -> load(insert(1), row(1, 1, "-U", ""), row(11, 2, "+U", "")));
   }
 
-  /** The plain load is ahead of the stream, and has a later row of 7. */
+  /** The plain load is ahead of the stream. The source never had 1 and 7 at once. */
   @Test
   @KnownBug("data6-split-id-change-onto-deleted-id")
   void aChangeToAnIdThatAPlainLoadHasStoredEndsTheOldRecord() throws IOException {
     load(insert(1));
-    bank.store(7, 3, 3);
+    bank.store(7, 2, 2);
     load(before(1), after(7));
     assertEquals(Map.of(7, 2), held());
   }

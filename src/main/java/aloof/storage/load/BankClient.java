@@ -248,12 +248,7 @@ public final class BankClient {
         lacksTime,
         state.getHead().getLayout().getPartitions(),
         new IdLookup(
-            VersionRules.getDefaultInstance(),
-            columns.names(),
-            columns.attributes(),
-            state,
-            peers,
-            scheduler));
+            VersionRules.getDefaultInstance(), columns.attributes(), state, peers, scheduler));
   }
 
   /**

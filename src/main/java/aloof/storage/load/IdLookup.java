@@ -19,20 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class IdLookup {
   /**
    * @param version that of the row for whose sake it is asked
-   * @param content that row's, as in a stamp
    */
-  record Id(long key, byte @Nullable [] text, Version version, long content) {}
+  record Id(long key, byte @Nullable [] text, Version version) {}
 
   private final JudgeRequest question;
   private final Fanout fanout;
 
   /**
-   * @param features in the order of the rows' contents
    * @param attributes those of which the answers tell
    */
   IdLookup(
       VersionRules rules,
-      List<String> features,
       List<String> attributes,
       CatalogUpdate state,
       BankCaller peers,
@@ -40,7 +37,6 @@ final class IdLookup {
     question =
         JudgeRequest.newBuilder()
             .setRules(rules)
-            .addAllFeatures(features)
             .setLookup(JudgeRequest.Lookup.newBuilder().addAllAttributes(attributes))
             .setMinPosition(state.getHead().getPosition())
             .setHistory(state.getHead().getHistory())
@@ -55,7 +51,6 @@ final class IdLookup {
       var request = question.toBuilder().setPartition(partition);
       for (Id id : part) {
         request.addKeys(id.key()).addVersions(id.version().high()).addVersions(id.version().low());
-        request.addContents(id.content());
         if (id.text() != null) {
           request.addTexts(ByteString.copyFrom(id.text()));
         }

@@ -71,7 +71,7 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
   }
 
   private IdLookup.Id id() {
-    return new IdLookup.Id(offer.key(), offer.text(), offer.version(), offer.content());
+    return new IdLookup.Id(offer.key(), offer.text(), offer.version());
   }
 
   private LoneRow with(StoredId found) {
@@ -113,15 +113,11 @@ record LoneRow(Offer offer, boolean first, List<Offer> newer, List<Offer> older,
   }
 
   /**
-   * For a second row that {@link #keptItsId}: whether a change by hand hides that the id may be
-   * new. If the record was deleted or has expired, the source may have deleted it too. If a plain
-   * load has stored this very row, or an id that the source had deleted, that load may have been
-   * ahead of this one.
+   * For a second row that {@link #keptItsId}: whether the record was deleted by hand or has
+   * expired. The source may have deleted it too, and given its id to another.
    */
-  boolean isInDoubt() {
-    return order(offer.version()) < 0
-        && !followsOwnRow()
-        && (!stored.getRecord() || stored.getSame() || stored.getContent() < 0);
+  boolean lostItsRecord() {
+    return order(offer.version()) < 0 && !followsOwnRow() && !stored.getRecord();
   }
 
   /** For a second row: whether its id is known to have been in use just before the update. */

@@ -8,6 +8,7 @@ import aloof.storage.piece.IdDigest;
 import aloof.storage.piece.Operation;
 import aloof.storage.piece.Version;
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.BitSet;
@@ -39,7 +40,7 @@ final class SplitUpdates {
    * Stands for a load's lone halves of one kind and version.
    *
    * @param id the least digest of their ids
-   * @param inDoubt for second halves, as in {@link LoneRow#isInDoubt}
+   * @param inDoubt for second halves, as in {@link LoneRow#lostItsRecord}
    */
   private record Half(Version version, boolean first, long id, boolean inDoubt) {}
 
@@ -58,7 +59,7 @@ final class SplitUpdates {
     /** Those of the latter whose ids this load shows as deleted just before. */
     int reused;
 
-    /** Whether a change by hand hides if a second half's id is new. */
+    /** Whether a second half's id is new if its source has deleted what the bank has. */
     boolean inDoubt;
 
     long leastDeleting = Long.MAX_VALUE;
@@ -70,7 +71,9 @@ final class SplitUpdates {
   private final Schema schema;
   private final IdDigest.Maker digests;
   private final Set<Half> earlier = new LinkedHashSet<>();
-  private final Set<Half> noted;
+
+  /** This load's own. They are noted even if an earlier load has, since that may be undone. */
+  private final Set<Half> own = new LinkedHashSet<>();
 
   /** The noted ones that this load lacks. */
   private final Set<Half> elsewhere;
@@ -101,7 +104,6 @@ final class SplitUpdates {
           span.getFirst(),
           Range.closed(Version.of(span.getLowest()), Version.of(span.getHighest())));
     }
-    noted = new LinkedHashSet<>(earlier);
     elsewhere = new HashSet<>(earlier);
     earlier.forEach(half -> notedVersions.add(half.version()));
     offers.shares().forEach(share -> count(share, offers.all(share), lookup));
@@ -132,7 +134,7 @@ final class SplitUpdates {
             lookup)) {
       if (lone.first() ? !lone.isPaired() : !lone.keptItsId()) {
         count(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
-      } else if (!lone.first() && lone.isInDoubt()) {
+      } else if (!lone.first() && lone.lostItsRecord()) {
         doubt(lone, tallies.computeIfAbsent(lone.offer().version(), _ -> new Tally()));
       }
       if (lone.first() && lone.wouldDelete()) {
@@ -200,12 +202,12 @@ final class SplitUpdates {
     }
     if (tally.deleting > 0 && newIds == 0) {
       waiting.add(version);
-      noted.add(new Half(version, true, tally.leastDeleting, false));
+      own.add(new Half(version, true, tally.leastDeleting, false));
     }
     if (tally.newIds > 0) {
-      noted.add(new Half(version, false, tally.leastNew, false));
+      own.add(new Half(version, false, tally.leastNew, false));
     } else if (tally.inDoubt) {
-      noted.add(new Half(version, false, tally.leastInDoubt, true));
+      own.add(new Half(version, false, tally.leastInDoubt, true));
     }
   }
 
@@ -239,12 +241,13 @@ final class SplitUpdates {
 
   /** The note's new value, if it has one. */
   Optional<ByteString> note() {
-    if (noted.equals(earlier)) {
+    if (own.isEmpty()) {
       return Optional.empty();
     }
     var note = HalvesNote.newBuilder();
     for (boolean first : List.of(true, false)) {
-      List<Half> kind = noted.stream().filter(half -> half.first() == first).toList();
+      List<Half> kind =
+          Sets.union(earlier, own).stream().filter(half -> half.first() == first).toList();
       int surplus = Math.max(0, kind.size() - MOST_NOTED);
       Stream.concat(
               Stream.ofNullable(dropped.get(first)),

@@ -5,7 +5,6 @@ import aloof.model.Schema;
 import aloof.proto.StoredId;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.IdKeys;
-import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -61,8 +60,7 @@ public final class StripCheck implements VersionedLoad.Hearer {
     Set<String> has = Set.copyOf(Attributes.decode(schema.attributes(), attributes).keySet());
     if (lacksTime || has.size() < schema.attributes().size()) {
       rows.put(
-          IdKeys.partition(key, partitions),
-          new Row(new IdLookup.Id(key, text, NO_VERSION, Stamp.UNREAD), has));
+          IdKeys.partition(key, partitions), new Row(new IdLookup.Id(key, text, NO_VERSION), has));
     }
     if (rows.size() == VersionedLoad.REQUEST_ROWS) {
       lookUp();

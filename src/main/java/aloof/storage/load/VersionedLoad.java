@@ -185,7 +185,7 @@ public final class VersionedLoad implements AutoCloseable {
   }
 
   private IdLookup lookup(CatalogUpdate state) {
-    return new IdLookup(rules, schema.names(), List.of(), state, peers, scheduler);
+    return new IdLookup(rules, List.of(), state, peers, scheduler);
   }
 
   /** Earlier releases overlooked the scope, and took the first half of an update for a deletion. */

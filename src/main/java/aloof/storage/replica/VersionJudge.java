@@ -91,13 +91,6 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
                 .forEach(name -> stored.get(i).addAttributes(asked.indexOf(name)));
           };
         });
-    int[] unstamped =
-        IntStream.range(0, stored.size())
-            .filter(row -> request.getContents(row) > 0 && !stored.get(row).hasVersion())
-            .toArray();
-    records(view, request, unstamped)
-        .forEach(
-            (row, record) -> stored.get(row).setSame(record.contains(request.getContents(row))));
     return JudgeReply.newBuilder()
         .addAllStored(Lists.transform(stored, StoredId.Builder::build))
         .build();
