@@ -176,6 +176,18 @@ final class Undo {
             });
   }
 
+  /** An earlier undo may have been put back meanwhile, which an expiry has no ids to show. */
+  private void requireNotUndone(UndoChains chains) {
+    Optional<LoadReceipt> standing = chains.standingUndo(load.getPosition());
+    if (standing.isPresent()) {
+      throw precondition.isPresent()
+          ? precondition.get().unmet()
+          : new Refusal(
+              "Nothing was changed, since '%s' is undone by '%s' now."
+                  .formatted(load.getKey(), standing.get().getKey()));
+    }
+  }
+
   /** A row that was passed over is stored nowhere, so no undo can give it its turn. */
   private void requireNothingRestsOnIt(UndoChains chains) {
     var query = LoadsQuery.newBuilder().addAllGrounds(chains.chain(load.getPosition())).build();
@@ -328,6 +340,7 @@ final class Undo {
               load.getIds() - sum.getUntouched(),
               load.getIds()));
     }
+    requireNotUndone(chains);
     if (ticket == 0) {
       requireNothingRestsOnIt(chains);
       requireSameGrounds(chains);

@@ -99,6 +99,28 @@ class RivalsTest {
     bank.load(late, "kept", bank.rows(2, 3, 1));
   }
 
+  /** No count of touched ids shows that an expiry's first undo stands again. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void anExpiryIsNotUndoneAgainIfItsFirstUndoComesBackMeanwhile(boolean etag, boolean atCommit) {
+    var old = Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1));
+    bank.load(old);
+    String expiry = bank.client.expire(Instant.ofEpochMilli(9)).getKey();
+    String redo = bank.client.undo(bank.client.undo(expiry).receipt().getKey()).receipt().getKey();
+    BankClient late = etag ? request() : bank.client;
+    bank.steps.withhold =
+        command -> {
+          if (atCommit ? command.hasCommit() : command.hasBegin()) {
+            bank.steps.withhold = _ -> false;
+            bank.client.undo(redo);
+          }
+          return false;
+        };
+    assertEquals(etag, assertThrows(Refusal.class, () -> late.undo(expiry)) instanceof Conflict);
+    bank.assertHolds(old);
+    assertTrue(bank.client.undo(expiry).repeated());
+  }
+
   @Test
   void noOldRecordOutlivesALaterExpiryOrItsRepeat() {
     var old = Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1));
