@@ -154,7 +154,7 @@ public final class Rebuild {
       }
       if (bank.getByOperator() && hasBeenMember(bank.getName())) {
         throw new Refusal(
-            "%1$s was removed from the lost ledger. Run aloof banks --remove %1$s, and repeat this. It can be added again afterwards."
+            "%1$s was removed from the lost ledger, or a restore made that forget it. Run aloof banks --remove %1$s, and repeat this. If it is a member, add it again before aloof schedule --resume."
                 .formatted(bank.getName()));
       }
       if (!bank.getByOperator()) {

@@ -226,7 +226,7 @@ class RebuildTest {
     TestLedger emptied = new TestLedger();
     emptied.admit("west");
     refused(
-        "west was removed",
+        "west was removed from the lost ledger, or a restore",
         () -> finish(Stored.parse(LedgerState.parser(), emptied.ledger.save())));
   }
 }
