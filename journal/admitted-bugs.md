@@ -10,7 +10,7 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | **Raft and a bank's machines** | |
 | With one member down, another's restart stops the site | [No safe fix](bugs/history-K17-one-down-one-restarts.md) after a crash. Open for an orderly stop: [see below](#the-arguments-read-again) |
 | A restored bank of one machine once committed nothing for three minutes | [Open](bugs/lone-member-commits-nothing-after-restore.md). It has not come back, and has no known cause |
-| Half of the first loads fail in a bank of 200 | [Fixed](bugs/bank-of-200.md) for the members. That file says what has been run |
+| Half of the first loads fail in a bank of 200 | [Fixed](bugs/bank-of-200.md), as far as one host could show. That file says what has been run |
 | Two disks that are lost at once can take the last commits or a load | No safe fix: a commit is on two of three. The bank is then behind, and no list commits without the operator's word |
 | A slow disk holds up an undo | Disproved [by reading](leads-of-the-core.md) |
 | A bank that is slow in over a third of its machines holds up the run | Meant. Nobody else has its records |
@@ -38,8 +38,8 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | A late upload revives an erased record | [Fixed](bugs/chase-late-upload-revives-erased-record.md) for an upload that is under a day late |
 | A second header that is a valid row, or totals under an id such as `Q1`, load as a record | [No safe fix](leads-of-loads.md): they are a record's very bytes |
 | An insert at the version of its id's deletion is passed over | [No safe fix](bugs/feeds-replay-revives-at-equal-version.md) |
-| An id that changes under the row's own `updated_at` leaves the old record | [Fixed](bugs/feeds-changed-id-leaves-old-record.md) by a refusal, if an earlier load stored the record. No safe fix if its last version is in the same load |
-| A file that ends between an update's images deletes the record | [Fixed](bugs/chase-file-cut-between-images-deletes-record.md). [No safe fix](bugs/loads-record-is-gone-between-an-updates-halves.md) for halves that aren't marked |
+| An id that changes under the row's own `updated_at` leaves the old record | [Fixed](bugs/feeds-changed-id-leaves-old-record.md) by a refusal, if an earlier load stored the record. Open, with no safe fix, if its last version is in the same load |
+| A file that ends between an update's images deletes the record | [Fixed](bugs/chase-file-cut-between-images-deletes-record.md). [Open](bugs/loads-record-is-gone-between-an-updates-halves.md), with no safe fix, for halves that aren't marked |
 | `--completes` can't see a replica's lag, a proxy's filter or another driver's hidden rows | [No safe fix](leads-of-loads.md) but `--expect-rows`. What it can see refuses the day |
 | A foreign table that is refilled can load in part | [Open](bugs/sources-refilled-foreign-table-loads-in-part.md), and now shown. It draws a note, and completes no day |
 | `--changes versioned` misses a change under an old watermark, or after a return to an earlier query | Meant. The option says that there is none, and the default sees both |
@@ -128,7 +128,6 @@ Each open bug has words in the README's known issues, and a test whose `@KnownBu
 | In the README | Why it has no test |
 |---|---|
 | [A restored bank of one machine committed nothing](bugs/lone-member-commits-nothing-after-restore.md) | Nothing is known to bring it about |
-| [Loaders of a bank of 200 on one host](bugs/bank-of-200.md) | It needs 400 processes, and depends on their share of the CPU |
 | [A million candidates, or very many snapshots](bugs/solve-heap-is-not-all-counted.md) | Only a process that runs out of heap shows them. The index on the heap has a test |
 | [A load that died under 0.5.0](bugs/loads-dead-load-is-not-resumed-after-the-upgrade.md) | It needs that release's folders from the middle of a load |
 
@@ -141,6 +140,7 @@ The README doesn't list the following one by one. A test that must fail needs a 
 | Groups that go first late leave members without a proof | Seen only under a change that was taken back |
 | Two runs passed a trial's deadline, and some explanations took 25 s | Slowness under load, which no deterministic test shows |
 | Typing through an input method while keys wait | Not tried |
+| A bank of 200 whose first loads are large | [More than one host can try](bugs/bank-of-200.md) |
 | A negative zero that an earlier release logged is new once more | It counts a record once too often, and never too seldom. No fix is possible, since the log has only a digest |
 | [Reading a Raft snapshot makes three copies](bugs/raft-snapshot-copies-the-state.md) | It costs memory, and no process was seen to end of it |
 

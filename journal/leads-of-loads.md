@@ -17,7 +17,7 @@ Reviewers of 0.5.0, all models, had read these in the code, or the journal had a
 | Text ids such as `1e+05` | Fixed with those attributes |
 | Guarded card numbers under `--verbatim-ids` | [Fixed](bugs/sources-formula-guarded-card-ids-leak.md), and [beside letters](bugs/loads-card-numbers-beside-letters.md) |
 | Stamps keep the id under `--watermark id` | Fixed: see `Stamp.against` |
-| R's row names shift the cells | [Fixed](bugs/clients-r-row-names-shift-cells.md), as far as the bytes show it |
+| R's row names shift the cells | [Fixed](bugs/clients-r-row-names-shift-cells.md), as far as the bytes show it. The rest is open |
 | The rule of `sqlcmd` under a name of one letter | Fixed: `RareSpellingsTest`, which failed first. Not if that name is the first |
 | The Ctrl-Z of `copy a+b` | Left a bad row. The manual names no such file, and `copy /b` writes none |
 | ISO 8601 without separators or minutes, and 24:00 | Fixed: `RareSpellingsTest`, which failed first |

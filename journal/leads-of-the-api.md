@@ -14,7 +14,7 @@ Leads on [loads](leads-of-loads.md), [nights](leads-about-nights.md) and [restor
 | Folders from before a bank's first link have their key dated anew | [Fixed](bugs/put-back-dates-key-anew.md) |
 | Python's `delete` takes no options, and takes bytes | [Fixed earlier](bugs/public-client-cannot-delete-verbatim-ids.md) |
 | A corrected, dropped record is exported with its old score and new values | [Fixed](bugs/export-gives-old-score-to-new-values.md) |
-| A record that has left the shared list, and is still on the bank's own, is exported with a `bank_rank` and no score of this run | So it is, and it is meant. Without a filter, `dropped` is about the shared list, and `bank_rank` is its true place in this run's own list. With the bank as the filter it is listed, with this run's score. `ListsTest.withoutAFilterOnlyTheSharedListsAreCompared` checks both |
+| A record that has left the shared list, and is still on the bank's own, is exported with a `bank_rank` and no score of this run | So it is, and it is meant. Its `score` is the earlier list's, as for any dropped record. Without a filter, `dropped` is about the shared list, and `bank_rank` is its true place in this run's own list. With the bank as the filter it is listed, with this run's score. `ListsTest.withoutAFilterOnlyTheSharedListsAreCompared` checks both |
 | `v%61lue=` reaches the access log, which also notes an export that never was | [Fixed earlier](bugs/api-access-log-takes-encoded-value.md) |
 | A formula after a semicolon | [Fixed](bugs/formula-after-a-semicolon.md) |
 | 500 for an incomplete question | [Fixed](bugs/incomplete-question-gets-500.md) |

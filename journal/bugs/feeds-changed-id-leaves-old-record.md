@@ -20,4 +20,4 @@ If a file ends between the two, the record is gone until the next. A rejected ro
 If the version is the row's own `updated_at`, the image from before looks like a replay, and the old record stays. The manual now says that both images need the update's version.
 
 Later, `LoneImages` came to refuse such a load: a record's image from before has its stored version, and an unknown id has one from after alone (`SplitUpdatesTest.aChangeOfTheIdIsRefusedIfItsImageFromBeforeHasTheStoredVersion`). A sound file looks so only if it is cut at both ends.
-It misses a change of id whose record's last version comes in the same load, since the two rows of that version are then a sound update's.
+**Still open:** It misses a change of id whose record's last version comes in the same load, since the two rows of that version are then a sound update's. `SplitUpdatesTest.aChangeOfTheIdIsAlsoRefusedInTheLoadOfItsInsert` is expected to fail.

@@ -1,5 +1,7 @@
 # A record was gone between the loads of an update's halves
 
+Open for halves that aren't marked, and fixed for the others.
+
 **Found by** the fixer of versioned loads and the second tester of loads, both models.
 
 **Showed as** "1 deleted" and a list without its top record, after a file that ended with a Snowflake `DELETE` whose `METADATA$ISUPDATE` is true.
