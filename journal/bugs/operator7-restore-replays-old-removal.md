@@ -13,3 +13,5 @@
 **Cost** A bank that is removed during that hold keeps its snapshots, and the deleted records in them, until the hold ends.
 
 **Left** A bank that did leave, and returns, has released its forgotten snapshots, but by reading their exports say "Try again" until they are retired.
+
+**What it left.** The tester of this fix, a model, put the coordinators' folders back to a time when a bank was removed. No restore had held that ledger, so the bank released its snapshots. A removal now also counts as unchecked if the ledger lacks the bank's history. The test is `RestoredLedgerTest.alsoIfTheCoordinatorsFoldersAreFromBeforeItsReturn`.

@@ -138,7 +138,9 @@ final class InboundLink implements Consumer<FromBank> {
     // Only now, since emptied coordinators know no schema but the first.
     checkSchema(hello, leader.lead);
     if (line.hasLeft()) {
-      boolean unchecked = leader.lead.ledger.settings().getHeld();
+      // A ledger that is restored or put back may lack the bank's return.
+      boolean unchecked =
+          leader.lead.ledger.settings().getHeld() || !hasHistory(hello, leader.lead);
       dismiss(ToBank.newBuilder().setLeft(true).setUnchecked(unchecked));
       return;
     }

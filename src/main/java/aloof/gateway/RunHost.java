@@ -335,7 +335,7 @@ final class RunHost {
   }
 
   /**
-   * @param unchecked whether a restored ledger may have forgotten the bank's return. The snapshots
+   * @param unchecked whether an older ledger may have forgotten the bank's return. The snapshots
    *     then stay, since no release can be taken back
    */
   void leave(boolean unchecked) {

@@ -188,6 +188,26 @@ class RestoredLedgerTest {
     assertExplains(snapshot);
   }
 
+  @Test
+  void alsoIfTheCoordinatorsFoldersAreFromBeforeItsReturn() {
+    change(ChangeSettings.newBuilder().setRemove(bank.name));
+    line.sim.runFor(Duration.ofSeconds(10));
+    Runnable putBack = line.world.ledger.copyFolders();
+    change(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank.name)));
+    line.sim.runFor(Duration.ofMinutes(1));
+    long snapshot = snapshotOfAList();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    line.world.coordinators.forEach(Host::wipe);
+    putBack.run();
+    line.world.coordinators.forEach(Host::start);
+    line.sim.runFor(Duration.ofMinutes(1));
+    new LostHub(line.trial, disasters).loseAndRestore(backup);
+    change(ChangeSettings.newBuilder().setResume(true));
+    line.sim.runFor(Duration.ofMinutes(1));
+
+    assertExplains(snapshot);
+  }
+
   private void assertExplains(long snapshot) {
     var question = Question.newBuilder().setSnapshot(snapshot).setNeighbors(5).build();
     Optional<Integer> explained =

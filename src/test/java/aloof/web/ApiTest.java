@@ -390,11 +390,13 @@ class ApiTest {
     String winner = colleagues.get(answers.indexOf(200)).origin();
     assertTrue(admin.send("DELETE", path, "").error(409).contains(winner));
 
+    String outdated = admin.etagFor(path);
     admin.change("PUT", path, Map.of("verdict", "bad-data")).ok();
     assertEquals(
         List.of("gone"),
         values(admin.get("/v1/verdicts?verdict=bad-data").ok().path("verdicts"), "id"));
     admin.change("DELETE", path + "&keepNotes=true", "").ok();
+    admin.send("DELETE", path + "&keepNotes=true", "", outdated).error(412);
     String history = "/v1/verdicts/record" + Http.id("gone");
     JsonNode kept = admin.get(history).ok();
     assertFalse(kept.has("verdict"));

@@ -189,7 +189,13 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     if (!obstacle.isEmpty()) {
       return refused(call, Stored.parse(StoredVerdict.parser(), obstacle));
     }
-    Marked now = marked(state.verdicts.outcome(change.build()));
+    StoredVerdict outcome = state.verdicts.outcome(change.build());
+    long seen = change.getSeen();
+    if (verdict.isEmpty() && seen != 0 && outcome.getEarlier() > seen) {
+      // It repeats no removal of that revision, and a later one's would let it erase unseen notes.
+      return refused(call, outcome);
+    }
+    Marked now = marked(outcome);
     return Reply.json(now).tagged(now.revision());
   }
 
