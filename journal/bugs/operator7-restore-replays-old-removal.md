@@ -14,4 +14,4 @@
 
 **Left** A bank that did leave, and returns, has released its forgotten snapshots, but by reading their exports say "Try again" until they are retired.
 
-**What it left.** The tester of this fix, a model, put the coordinators' folders back to a time when a bank was removed. No restore had held that ledger, so the bank released its snapshots. A removal now also counts as unchecked if the ledger lacks the bank's history. The test is `RestoredLedgerTest.alsoIfTheCoordinatorsFoldersAreFromBeforeItsReturn`.
+**What it left.** The tester of this fix, a model, put the coordinators' folders back to a time when a bank was removed. No restore had held that ledger, so the bank released its snapshots. A removal now also counts as unchecked if the ledger lacks the bank's history. `RestoredLedgerTest.alsoIfTheCoordinatorsFoldersAreFromBeforeItsReturn` fails without that. Its first form passed anyway, since another bank dialled first and closed the coordinators.

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.gateway.Gateway;
 import aloof.model.Pseudonyms;
 import aloof.model.RecordId;
 import aloof.model.Schema;
@@ -197,10 +198,19 @@ class RestoredLedgerTest {
     line.sim.runFor(Duration.ofMinutes(1));
     long snapshot = snapshotOfAList();
     SimRaft.Saved backup = line.world.ledger.backUp();
+    // Their later history would close the coordinators.
+    List<Host> others =
+        line.world.sites.stream()
+            .filter(s -> !s.equals(bank))
+            .flatMap(s -> s.hosts.stream())
+            .toList();
+    others.forEach(Host::kill);
     line.world.coordinators.forEach(Host::wipe);
     putBack.run();
     line.world.coordinators.forEach(Host::start);
     line.sim.runFor(Duration.ofMinutes(1));
+    assertTrue(bank.gateways.values().stream().anyMatch(Gateway::hasLeft));
+    others.forEach(Host::start);
     new LostHub(line.trial, disasters).loseAndRestore(backup);
     change(ChangeSettings.newBuilder().setResume(true));
     line.sim.runFor(Duration.ofMinutes(1));

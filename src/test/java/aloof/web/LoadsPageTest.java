@@ -246,7 +246,10 @@ class LoadsPageTest extends OneBankPages {
     cluster.run("retire", "--snapshot", before.path("snapshot").asLong()).ok();
     Eventually.holds(
         "the retired values are gone",
-        () -> !admin.get(export + "&format=json").ok().required("rows").required(0).has("values"));
+        () -> {
+          JsonNode left = admin.get(export + "&format=json").json().at("/rows/0");
+          return left.has("score") && !left.has("values");
+        });
   }
 
   /** Last, since it ends the others' undos. */

@@ -44,10 +44,12 @@ final class PastLives {
       PastLife first = oldestFirst.isEmpty() ? ended(now) : oldestFirst.element();
       return history == 0 || history == first.getHistory() ? first.getPosition() : 0;
     }
+    // A member's first command that is applied twice brings its life back. Only a member that has
+    // kept running repeats one, so that comes before any load after a put-back.
     return oldestFirst.stream()
         .filter(past -> past.getLife() == life)
         .mapToLong(PastLife::getPosition)
-        .findFirst()
+        .max()
         .orElse(0);
   }
 

@@ -7,6 +7,19 @@ import org.junit.jupiter.api.Test;
 
 class PastLivesTest {
   @Test
+  void aLifeThatARepeatedCommandBringsBackEndsWithItsLastLoad() {
+    var first = CatalogHead.newBuilder().setRevision(9).setMemberStart(3).setPosition(11).build();
+    var between = first.toBuilder().setMemberStart(4).build();
+    var again = first.toBuilder().setPosition(34).build();
+    var now = again.toBuilder().setMemberStart(5).build();
+    PastLives lives = new PastLives();
+    lives.note(first, between);
+    lives.note(between, first);
+    lives.note(again, now);
+    assertEquals(34, lives.end(Catalog.life(first), 0, now));
+  }
+
+  @Test
   void anEarlierReleasesLoadsAreSureOnlyIfItHadLinkedSinceItsLastRestart() {
     var atUpgrade =
         CatalogHead.newBuilder()
