@@ -129,10 +129,6 @@ Each bug whose file calls it open has words in the README's known issues, and a 
 |---|---|
 | [A restored bank of one machine committed nothing](bugs/lone-member-commits-nothing-after-restore.md) | Nothing is known to bring it about |
 | [A million candidates, or very many snapshots](bugs/solve-heap-is-not-all-counted.md) | Only a process that runs out of heap shows them. The index on the heap has a test |
-| [A load that died under 0.5.0](bugs/loads-dead-load-is-not-resumed-after-the-upgrade.md) | It needs that release's folders from the middle of a load |
-| [Copies of setup's empty folders take verdicts](bugs/ops6-verdict-before-bank-hears-behind.md) | They are a new bank's very files, and that must take verdicts. It came up after the last change of code |
-| [A returned bank says "Try again"](bugs/operator7-restore-replays-old-removal.md) | It was only read, and came up after the last change of code. A test is possible |
-| [R's row names with an id that repeats](bugs/trailing-separator-taken-for-row-names.md) | It came up as late. The test of [the short file](bugs/clients-r-row-names-shift-cells.md) shows the same misreading |
 
 The README doesn't list the following one by one. A test that must fail needs a case that does, and for most of them nobody has one.
 
@@ -151,11 +147,11 @@ What has no safe fix because a sound source, a restart or an honest member looks
 
 ## What fixes have left
 
-These files name a remainder of their bug. None has a test that is expected to fail, or a line of its own in the README, and most were only reasoned.
+These files name a remainder of their bug. None of these remainders has a test that is expected to fail, or a line of its own in the README, and most were only reasoned.
 
 | Kind | Remainders |
 |---|---|
-| What an earlier release wrote | [A key's name](bugs/api-key-named-aloof-backup-skips-gate.md), [stamps](bugs/chase-stamp-keeps-erased-id.md), [a feed's note](bugs/feed-note-keeps-watermarks.md), [Raft entries](bugs/disks-erased-values-stay-in-raft-log.md), [revocations without a time](bugs/operator3-token-sent-after-revoking-by-certificate.md) |
+| What an earlier release wrote | [A key's name](bugs/api-key-named-aloof-backup-skips-gate.md), [its stamps](bugs/chase-stamp-keeps-erased-id.md), [a feed's note](bugs/feed-note-keeps-watermarks.md), [Raft entries](bugs/disks-erased-values-stay-in-raft-log.md) |
 | Nobody there knows better | [A first `--before-joining` at emptied machines](bugs/chase-before-joining-load-is-lost.md), [a take-over that no bank has heard of](bugs/chase-old-copy-feeds-rebuild.md), [a missed `--add`](bugs/rebuild-readmits-removed-bank.md), and revocations that [a browser](bugs/api-token-sent-to-revoked-gateway.md), [emptied machines](bugs/emptied-bank-takes-revoked-backup-key.md) or [a restored ledger](bugs/runbooks-ledger-restore-revives-operator-key.md) have not heard of |
-| Versions | [An id that was read as a time or in hex](bugs/clients5-id-stamp-outranks-later-changes.md), [an id that is a date](bugs/feed-note-keeps-watermarks.md), [dotted dates without a pattern](bugs/loads-deletion-reads-dotted-versions-day-first.md) |
+| Versions | [An id that is a date](bugs/feed-note-keeps-watermarks.md), which a try did not show, and [dotted dates without a pattern](bugs/loads-deletion-reads-dotted-versions-day-first.md) |
 | It fails aloud, or costs more | [A disk that something else has filled](bugs/full-bank-without-a-spent-piece.md), [a large undo under the keep rule](bugs/history-keep-rule-starves-undo.md), [a score that counts again after a failover](bugs/history5-gateway-repeats-a-finished-score.md), [records that tie the cut-off](bugs/solve-equal-hints-leave-again.md) |

@@ -1,6 +1,6 @@
 # A stamp without its version outranked later changes
 
-**Found by** the fifth tester of clients, a model, twice: also as `clients5-id-stamp-hides-feed-updates`. The fifth tester of the operator's tools found it too. No release had it.
+Open in part. **Found by** the fifth tester of clients, a model, twice: also as `clients5-id-stamp-hides-feed-updates`. The fifth tester of the operator's tools found it too. No release had it.
 
 **Showed as** updates, deletions and changes of id that were passed over for good, once a source had moved from its id to another column of versions.
 
@@ -10,4 +10,4 @@
 
 **Test:** `IdAsVersionTest.anotherColumnsVersionsAreComparedWithTheId`.
 
-**What stays.** An id that was read as a time or a position in hex still counts as the offered version, since the node doesn't know how it was read.
+**What stays.** An id that was read as a time or a position in hex still counts as the offered version, since the node doesn't know how it was read. `IdAsVersionTest.anotherColumnsTimesAreComparedWithAnIdThatIsADate` is expected to fail: a record that was deleted by hand is not brought back by a later row.

@@ -11,3 +11,5 @@
 **Test:** `OtherDatabaseTest.norAPollThatALateRowOfItsOwnQueryHasLostTo`, which failed before the fix.
 
 **Cost.** A poll that passes over such rows searches the stamps once more. That was not timed.
+
+**Left.** A late row [beside the newer one](undo-loses-late-row-beside-a-newer.md) can still be lost.

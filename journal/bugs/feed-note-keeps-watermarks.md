@@ -10,6 +10,6 @@
 
 **Test.** `WatermarkCases.theNoteOfAFeedByIdsKeepsNone`.
 
-**What stays.** The ends in a note of an earlier release, and ids that are dates or times.
+**What stays.** The ends in a note of an earlier release, and ids that are dates or times. A try on H2 got no such feed to load: a `date` or `timestamp` is refused as an id, and text as a watermark.
 
 **Cost.** Under `--changes versioned` each poll of such a feed fetches its newest few hundred rows again.

@@ -8,4 +8,4 @@ Open. **Found by** a model, by reading.
 
 **Why it stays** It happens once, and ending unfinished loads unasked would end running ones too. The upgrade's steps end them, and `compact --end-undo` names them.
 
-**No cheap test** It needs a bank and a loader's folder that release 0.5.0 left in mid-load. That would be a new fixture, and one more cluster in `UpgradeTest`. Comparing a piece's name with an old one would only restate the format.
+**Test** `EarlierKeptKeyTest.alsoOneThatTheReleaseBeforeHasLeft` is expected to fail. It leaves a key under the options as release 0.5.0 printed them, and the load draws another. The pieces' names have no test, which would need a bank that 0.5.0 left in mid-load.

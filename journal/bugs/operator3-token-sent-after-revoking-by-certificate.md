@@ -1,6 +1,6 @@
 # A token goes to a machine that was revoked by its certificate
 
-**Found by** the tester of the operator's tools, a model.
+Open in part. **Found by** the tester of the operator's tools, a model.
 
 **Showed as** an operator's token that reached a mock with the revoked machine's HTTPS key, whose answer was believed.
 
@@ -10,4 +10,4 @@
 
 **Test.** `KeyIssuerTest.aMachinesHttpsCertificateIsRevokedWithItsOther`, with a renewal before and after. Both failed first.
 
-**Left.** Revocations that an earlier release made have no such time.
+**Left.** Revocations that an earlier release made have no such time. The changelog says to make them again. `KeyIssuerTest.alsoByARevocationOfAnEarlierRelease` is expected to fail.

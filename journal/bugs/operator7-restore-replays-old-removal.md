@@ -1,6 +1,6 @@
 # A restored ledger made a returned bank drop its snapshots
 
-**Found by** the tester of the operator's tools, a model.
+Open in part. **Found by** the tester of the operator's tools, a model.
 
 **Showed as** a member whose lists had no values or cases, after a restore from a backup of the time when it was removed, or after step 3 had repeated its removal and its return.
 
@@ -12,6 +12,6 @@
 
 **Cost** A bank that is removed during that hold keeps its snapshots, and the deleted records in them, until the hold ends.
 
-**Left** A bank that did leave, and returns, has released its forgotten snapshots, but by reading their exports say "Try again" until they are retired.
+**Left** A bank that did leave, and returns, has released its forgotten snapshots, but by reading their exports say "Try again" until they are retired. `ReturnedBankTest.norIsOneThatARestoredLedgerHadForgotten` is expected to fail: the bank refuses the snapshot, and doesn't know it as lost. It makes no export.
 
 **What it left.** The tester of this fix, a model, put the coordinators' folders back to a time when a bank was removed. No restore had held that ledger, so the bank released its snapshots. A removal now also counts as unchecked if the ledger lacks the bank's history. `RestoredLedgerTest.alsoIfTheCoordinatorsFoldersAreFromBeforeItsReturn` fails without that. Its first form passed anyway, since another bank dialled first and closed the coordinators.

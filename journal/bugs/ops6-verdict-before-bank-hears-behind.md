@@ -1,6 +1,6 @@
 # An emptied bank took a verdict before it heard of its loss
 
-**Found by** the tester of the operator's fixes, a model.
+Open in part. **Found by** the tester of the operator's fixes, a model.
 
 **Showed as** A client repeated a verdict without a revision while an emptied bank started, and got 200 just after the link. After the restore it stood over the backup's. That took a link of 100 ms each way, or 11 starts on loopback.
 
@@ -14,4 +14,4 @@
 
 **Cost** A new bank whose machines began without setup's data folders takes no verdict before its first load. A bank that has had a load is not affected, with or without a link.
 
-**Left** Copies of setup's own empty folders pass for a new bank until a ledger that knows of a load has answered them.
+**Left** Copies of setup's own empty folders pass for a new bank until a ledger that knows of a load has answered them. `GatewayTest.soDoCopiesOfSetupsOwnEmptyFolders` is expected to fail. They are a new bank's very files, so a fix would also have new banks wait for a ledger or a load.

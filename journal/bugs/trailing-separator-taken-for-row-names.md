@@ -1,6 +1,6 @@
 # A sound file was refused as one with R's row names
 
-**Reported by** a model. It came with 519daca7, [a fix of row names](clients-r-row-names-shift-cells.md).
+Open in part. **Reported by** a model. It came with 519daca7, [a fix of row names](clients-r-row-names-shift-cells.md).
 
 **Showed as** exit 2 for a CSV file whose ids count from 1 and whose rows, but not its header, end in a separator. Release 0.5.0 loaded it, and no option did now.
 
@@ -16,4 +16,4 @@
 
 **Cost.** A short file with ids from 1 and only different integers in its second field still needs the option, as does one with a spare numeric column at its end. One more of R's files is misread: one whose required last feature is all empty, whose ids aren't serial, and which repeats an id after row 100.
 
-**Tests.** In `TrailingSeparatorsTest`, `amountsThatRepeatOnlyLateAreNoIds`, `timesShowWhereTheCellsBelong` and `aFileWithBothReadingsNamesItsOption` failed before the fix. `CsvDeclarationsTest` has the command and the API.
+**Tests.** In `TrailingSeparatorsTest`, `amountsThatRepeatOnlyLateAreNoIds`, `timesShowWhereTheCellsBelong` and `aFileWithBothReadingsNamesItsOption` failed before the fix. `CsvDeclarationsTest` has the command and the API. `rowNamesAreSeenBeforeAnIdThatRepeatsLate` has the misread file, and is expected to fail.

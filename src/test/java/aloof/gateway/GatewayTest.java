@@ -65,6 +65,7 @@ import aloof.solve.bank.Notary;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.piece.FileDisk;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -468,6 +469,13 @@ class GatewayTest {
     var emptied = new Incarnation("a", CopyId.FIRST, false, new MemoryLog(), process);
     assertTrue(emptied.mayAwaitRestore(CatalogHead.getDefaultInstance(), false));
     assertFalse(emptied.mayAwaitRestore(CatalogHead.newBuilder().setLastTicket(1).build(), true));
+  }
+
+  @Test
+  @KnownBug("ops6-verdict-before-bank-hears-behind")
+  void soDoCopiesOfSetupsOwnEmptyFolders() {
+    var putBack = new Incarnation("a", CopyId.FIRST, true, new MemoryLog(), process);
+    assertTrue(putBack.mayAwaitRestore(CatalogHead.getDefaultInstance(), false));
   }
 
   private BankReport relink() {

@@ -8,6 +8,7 @@ import aloof.ingest.sql.Database;
 import aloof.ingest.sql.SqlSource;
 import aloof.ingest.table.Listener;
 import aloof.model.Unavailable;
+import aloof.testing.KnownBug;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -212,6 +213,17 @@ class OtherDatabaseTest extends WatermarkCases {
     Scanned.assertRefused("while 'late'", () -> bank.client().undo("wrong"));
     bank.client().undo("late");
     bank.client().undo("wrong");
+  }
+
+  @Test
+  @KnownBug("undo-loses-late-row-beside-a-newer")
+  void alsoIfTheNewerRowIsStillInTheTable() throws SQLException {
+    table("int");
+    insert("(1, 9000)");
+    load(SqlSource.Feed.NONE, "wrong", null);
+    database.execute("INSERT INTO t VALUES (1, 500, 7, 2)");
+    load(SqlSource.Feed.NONE, "late", null);
+    Scanned.assertRefused("while 'late'", () -> bank.client().undo("wrong"));
   }
 
   private Receipt load(SqlSource.Feed feed, String key, String scope) {

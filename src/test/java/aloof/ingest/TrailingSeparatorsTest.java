@@ -96,4 +96,12 @@ class TrailingSeparatorsTest {
     Path file = file("id,a,b\n1,48213,1.5,\n2,1907,3,\n");
     assertRefused("row names", () -> Scanned.of(AB, file));
   }
+
+  /** The last row has the first one's id. */
+  @Test
+  @KnownBug("trailing-separator-taken-for-row-names")
+  void rowNamesAreSeenBeforeAnIdThatRepeatsLate() throws IOException {
+    Path file = numbered("id,a,b", 150, row -> 48_213 + row % 149 * 37 + ",1.5");
+    assertRefused("row names", () -> Scanned.of(AB, file));
+  }
 }

@@ -26,6 +26,7 @@ import aloof.rpc.Traffic;
 import aloof.server.process.Configs;
 import aloof.server.process.TrustKeeper;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import aloof.testing.Syncs;
 import aloof.testing.TestKeys;
 import java.io.IOException;
@@ -141,6 +142,18 @@ class KeyIssuerTest {
     assertTrue(isRevoked(stolenHttps));
     assertFalse(isRevoked(own.get()));
     assertFalse(isRevoked(https.get()));
+  }
+
+  @Test
+  @KnownBug("operator3-token-sent-after-revoking-by-certificate")
+  void alsoByARevocationOfAnEarlierRelease() {
+    String node = BANK + "-node-01";
+    X509Certificate stolen = Pem.readCertificates(layout().process(node).certificate()).getFirst();
+    Revocation revoked = CertificateStarts.only(stolen);
+    TrustKeeper.store(
+        layout().revocations(BANK),
+        List.of(keys().authority(BANK).sign(TrustNote.newBuilder().addRevoked(revoked).build())));
+    assertTrue(isRevoked(Pem.readCertificates(layout().https(node).certificate()).getFirst()));
   }
 
   @ParameterizedTest
