@@ -17,3 +17,13 @@ The CSV file has two features, a skewed attribute, and text ids of `TX-` and 16 
 A plain load shows no cost within its wide range. The other three were slower in every pair, and their medians lie above 0.5.0's range. The last run of each version waited for its host's CPUs, 19 s and 115 s in all.
 
 Nothing was profiled. By reading, a replay now searches its stamps again for its [grounds](bugs/sources-undo-removes-later-loads-rows.md), and every id is tested for a card number in place of a sample.
+
+## After the last fix
+
+The same on 1a084ca2, with 10 million rows and seed 771203, three times each and alternately. Every receipt had the expected counts.
+
+| Whole command, in seconds | 0.5.0 | 1a084ca2 | Medians' ratio |
+|---|---|---|---|
+| Parquet | 9.5, 9.3, 14.3 | 10.0, 10.4, 9.7 | 1.05 |
+| With `--version-column time` | 20.5, 21.7, 22.9 | 24.4, 24.1, 23.0 | 1.11 |
+| Its replay | 16.0, 17.7, 17.9 | 25.2, 21.8, 20.5 | 1.23 |

@@ -12,4 +12,6 @@
 
 **Test** `PastLivesTest.aLifeThatARepeatedCommandBringsBackEndsWithItsLastLoad` failed before. The seed passes with the fix alone.
 
+A model that did not write the fix finds that sound. It does not cover machines that go back with their memory, as the lives never did.
+
 **Cost** None.

@@ -145,11 +145,12 @@ final class LostHub {
   /** The whole runbook with any of the backups, while the banks' loaders go on. */
   void loseAndRestoreUnderLoad() {
     sim.runFor(LINK_TIME);
-    Schema inForce = inForce();
     lost = true;
     List<CompletableFuture<?>> loads =
         trial.loaders.stream().<CompletableFuture<?>>map(this::keepLoading).toList();
     sim.runFor(sim.millis(0, 5000));
+    // Only now, since a version may have taken effect meanwhile.
+    Schema inForce = inForce();
     loseAndRestore(sim.pick(backups));
     trial.referee.forgetSnapshotsNotIn(ledgers().getFirst());
     sim.mark(inForce().equals(inForce) ? "hub restored" : "hub restored to an older schema");
