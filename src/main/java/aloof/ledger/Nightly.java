@@ -41,6 +41,8 @@ public final class Nightly {
 
   private static final Duration DAY = Duration.ofDays(1);
 
+  private static final int MAX_LAG_DAYS = 36_500;
+
   private static final String KEY = "schedule/";
 
   private Nightly() {}
@@ -68,6 +70,14 @@ public final class Nightly {
     }
     if (waitOf(schedule).compareTo(MAX_WAIT) > 0) {
       throw new Refusal("A schedule can wait for feeds for at most 10 hours after its time.");
+    }
+    if (schedule.getLagDays() < 0 || schedule.getLagDays() > MAX_LAG_DAYS) {
+      throw new Refusal("A schedule's lag is 0 to 36,500 days.");
+    }
+    // Members may ask such a question for any later span, which would be each day of the lag.
+    if (schedule.getLagDays() > 0
+        && schedule.getQuestionsList().stream().anyMatch(StandingQuestion::hasLastMillis)) {
+      throw new Refusal("A schedule with a lag lists whole days. Give days=N in place of last.");
     }
     // A night that is due and has not begun moves to the nearest of the new times.
     boolean waiting = old.getNextAt() != 0 && old.getNextAt() <= now;
@@ -98,7 +108,9 @@ public final class Nightly {
     var day = StandingQuestions.USUAL.toBuilder().setName("day").setPerBank(Limits.USUAL_PER_BANK);
     // A night that waits for the same day's feeds can't list whole days.
     boolean sameDay =
-        !schedule.getWaitUntil().isEmpty() && !time(schedule.getTime()).isBefore(LocalTime.NOON);
+        !schedule.getWaitUntil().isEmpty()
+            && !time(schedule.getTime()).isBefore(LocalTime.NOON)
+            && schedule.getLagDays() == 0;
     return schedule.toBuilder()
         .addQuestions(
             StandingQuestions.USUAL.toBuilder()
@@ -119,7 +131,7 @@ public final class Nightly {
             .addAllQuestions(questionsAt(schedule, due));
     if (!schedule.getWaitUntil().isEmpty()) {
       LocalDateTime local = dayOf(schedule, due).atTime(time(schedule.getTime()));
-      fire.setFeedDay(feedDay(schedule, local.toLocalDate()).toString())
+      fire.setFeedDay(feedDay(schedule, laggedDay(schedule, due)).toString())
           .setWaitsUntil(
               Math.max(
                   fire.getWaitsUntil(),
@@ -182,13 +194,18 @@ public final class Nightly {
     return day;
   }
 
+  /** The day from which a night counts its windows and its feed. */
+  private static LocalDate laggedDay(NightlySchedule schedule, long due) {
+    return dayOf(schedule, due).minusDays(schedule.getLagDays());
+  }
+
   private static long on(NightlySchedule schedule, LocalDate day) {
     return millis(ZonedDateTime.of(day, time(schedule.getTime()), zone(schedule)));
   }
 
   /** The named questions, with the windows of the night that is due at this time. */
   private static List<StandingQuestion> questionsAt(NightlySchedule schedule, long due) {
-    LocalDate today = dayOf(schedule, due);
+    LocalDate today = laggedDay(schedule, due);
     return schedule.getQuestionsList().stream()
         .map(
             rule ->

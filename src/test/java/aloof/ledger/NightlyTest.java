@@ -71,6 +71,29 @@ class NightlyTest {
     return StandingQuestion.newBuilder().setName(name).setTop(1).setNeighbors(1);
   }
 
+  private static NightlySchedule lagging(NightlySchedule schedule, int days) {
+    return Nightly.planned(
+        schedule.toBuilder().setLagDays(days).build(),
+        NightlySchedule.getDefaultInstance(),
+        new History(new MemoryFiles()),
+        millis("2027-03-28T12:00:00Z"));
+  }
+
+  @Test
+  void aLagMovesTheFeedAndTheWindowButNotTheNight() {
+    NightlySchedule prompt = planned("06:00", named("day").setDays(1));
+    LedgerCommand.Fire fire = Nightly.next(lagging(prompt, 3));
+    assertEquals(millis("2027-03-29T02:00:00Z"), fire.getDueAt());
+    assertEquals(millis("2027-03-29T04:00:00Z"), fire.getWaitsUntil());
+    assertEquals("2027-03-25", fire.getFeedDay());
+    assertEquals(millis("2027-03-24T23:00:00Z"), fire.getQuestions(0).getWindow().getSince());
+    assertEquals(millis("2027-03-25T23:00:00Z"), fire.getQuestions(0).getWindow().getUntil());
+
+    assertThrows(Refusal.class, () -> lagging(prompt, -1));
+    NightlySchedule recent = planned("06:00", named("recent").setLastMillis(3_600_000));
+    assertThrows(Refusal.class, () -> lagging(recent, 1));
+  }
+
   /** The windows of the last of these questions, on the nights of March 28 and 29. */
   private static List<String> aroundLondonsSpring(long... hours) {
     NightlySchedule.Builder schedule = at("00:30", "Europe/London").toBuilder();

@@ -35,6 +35,12 @@ final class ScheduleCommand extends OperatorCommand {
   String waitUntil = "";
 
   @Option(
+      names = "--lag-days",
+      paramLabel = "N",
+      description = "Wait for and list days that are so much older, as for feeds that come late.")
+  int lagDays;
+
+  @Option(
       names = "--question",
       paramLabel = "NAME[:SETTINGS]",
       description =
@@ -65,6 +71,7 @@ final class ScheduleCommand extends OperatorCommand {
         !asked.question().build().equals(defaults.question().build())
             || !asked.deadline.equals(defaults.deadline)
             || !waitUntil.isEmpty()
+            || lagDays != 0
             || provisional
             || !questions.isEmpty();
     if ((time != null || zone != null || asks) && (time == null || zone == null || off)) {
@@ -84,6 +91,7 @@ final class ScheduleCommand extends OperatorCommand {
           .setTime(time)
           .setZone(zone)
           .setWaitUntil(waitUntil)
+          .setLagDays(lagDays)
           .setProvisional(provisional)
           .setDeadlineMillis(asked.deadline.toMillis())
           .setQuestion(asked.question())
@@ -130,6 +138,9 @@ final class ScheduleCommand extends OperatorCommand {
             Span.format(schedule.getDeadlineMillis()),
             Text.time(schedule.getNextAt())));
     named.forEach(question -> lines.add("  " + question.getName() + ": " + describe(question)));
+    if (schedule.getLagDays() > 0) {
+      lines.add(Text.format("Its windows and feeds lag by %d days.", schedule.getLagDays()));
+    }
     if (schedule.getProvisional()) {
       lines.add(
           "If a bank stays away, the others get provisional lists, and all get the final ones when it is back.");
