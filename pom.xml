@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>aloof</groupId>
   <artifactId>aloof</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -31,8 +31,11 @@ public final class FeatureLevel extends ValueMachine {
   /** The commands that release 0.6.0 added. */
   public static final int SIXTH = 6;
 
+  /** The commands that release 0.7.0 added. */
+  public static final int SEVENTH = 7;
+
   /** The highest level that this release can apply. */
-  public static final int SUPPORTED = SIXTH;
+  public static final int SUPPORTED = SEVENTH;
 
   private final int supported;
   private volatile int level = FIRST;

@@ -16,7 +16,7 @@ public interface Dialer {
           Set.of(Role.GATEWAY));
 
   /** The version of the messages on the link. Both ends must have the same. */
-  int VERSION = 6;
+  int VERSION = 7;
 
   /** In a link's close reason, a sign that the coordinator refused the bank's certificate. */
   Pattern DISTRUSTED = Pattern.compile("(?i)alert");

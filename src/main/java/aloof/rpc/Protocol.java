@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** How methods, versions and failures look in gRPC. */
 public final class Protocol {
   /** Raised by any change that an older peer would misread. Peers of other versions are refused. */
-  public static final String VERSION = "6";
+  public static final String VERSION = "7";
 
   static final Metadata.Key<String> VERSION_HEADER =
       Metadata.Key.of("aloof-wire", Metadata.ASCII_STRING_MARSHALLER);

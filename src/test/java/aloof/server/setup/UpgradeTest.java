@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Starts this release on the configs, data folders and backups that releases 0.1.0 to 0.5.0 left,
+ * Starts this release on the configs, data folders and backups that releases 0.1.0 to 0.6.0 left,
  * and finds all that they held. The first of two nights is in Raft snapshots, and the second only
  * in the logs. The script beside the fixtures made them.
  */
@@ -74,7 +74,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5})
+  @ValueSource(ints = {2, 3, 4, 5, 6})
   void theBackupsOfAnEarlierReleaseAreRestoredAndContinued(int format) throws Exception {
     try (TestCluster started = prepare(format)) {
       cluster = started;
@@ -101,7 +101,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void everythingThatAnEarlierReleaseStoredIsFound(int format) throws Exception {
     try (TestCluster started = prepare(format)) {
       cluster = started;
