@@ -398,9 +398,18 @@ final class Books {
     if (!machine.equals("catalog")) {
       return;
     }
-    CatalogCommand command = CatalogCommand.parseFrom(bytes);
-    CatalogResult result = CatalogResult.parseFrom(reply);
-    if (result.getOvertaken()) {
+    applied(CatalogCommand.parseFrom(bytes), CatalogResult.parseFrom(reply));
+  }
+
+  private void applied(CatalogCommand command, CatalogResult result) {
+    if (command.hasBatch()) {
+      sim.mark("commands shared an entry");
+      for (int i = 0; i < result.getBatchCount(); i++) {
+        if (!result.getBatch(i).hasRefusal()) {
+          applied(command.getBatch().getCommands(i), result.getBatch(i));
+        }
+      }
+    } else if (result.getOvertaken()) {
       sim.mark(
           command.getCommit().getReceipt().getUndoes() > 0
               ? "undo overtaken"

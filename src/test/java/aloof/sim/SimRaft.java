@@ -49,7 +49,7 @@ public final class SimRaft {
   }
 
   /** Sees each accepted command once, when the first member applies it. */
-  interface Observer {
+  public interface Observer {
     void applied(String machine, ByteString command, ByteString reply) throws IOException;
   }
 
@@ -122,7 +122,7 @@ public final class SimRaft {
     return new Log(members.get(process.name()), process);
   }
 
-  void observe(Observer observer) {
+  public void observe(Observer observer) {
     observers.add(observer);
   }
 

@@ -4,6 +4,7 @@ import aloof.model.Refusal;
 import aloof.model.TimeWindows;
 import aloof.proto.LoadReceipt;
 import aloof.storage.load.BankClient;
+import aloof.storage.load.ExpiryCount;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -39,9 +40,13 @@ public record ExpireBefore(Instant time) {
   }
 
   /** The same as a part of a load, whose repeat must leave later corrections alone. */
-  public String after(LoadReceipt load, BankClient client, Consumer<LoadReceipt> confirm) {
+  public String after(
+      LoadReceipt load,
+      Optional<ExpiryCount> ahead,
+      BankClient client,
+      Consumer<LoadReceipt> confirm) {
     Optional<LoadReceipt> first = client.expiryAfter(load, time);
-    LoadReceipt receipt = first.orElseGet(() -> client.expireAfter(load, time));
+    LoadReceipt receipt = first.orElseGet(() -> client.expireAfter(load, time, ahead));
     confirm.accept(receipt);
     return sentence(first.map(_ -> "an earlier try"), receipt)
         + (first.flatMap(client::standingUndo).isPresent() ? " That stays undone." : UNDO);

@@ -16,6 +16,8 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
 import aloof.server.setup.ClusterFolder;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.ExpiryCount;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +26,8 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -95,15 +99,17 @@ abstract class LoadCommand implements Runnable {
 
   private final Supplier<ClusterFolder> opened = Suppliers.memoize(() -> cluster.open());
   private ZoneId zone = ZoneOffset.UTC;
+  private @Nullable CompletableFuture<Optional<ExpiryCount>> counting;
 
   void loadSource(LoadOptions options) {
     zone = options.read().zone();
     if (waitFor != null && (files == null) != (sql == null)) {
       // So that a mistake shows before the wait. The day may begin during it.
-      var _ = expiry();
+      ExpireBefore expiry = expiry();
       if (completes != null) {
         var _ = Feed.parse(completes);
       }
+      countAhead(expiry);
       new Standby(opened.get(), bank, waitFor).await();
     }
     if (files != null && sql == null) {
@@ -145,6 +151,7 @@ abstract class LoadCommand implements Runnable {
     try (ClusterFolder folder = opened.get()) {
       LoadReceipt last = null;
       confirmation.check(folder, bank);
+      countAhead(expiry);
       for (Receipt receipt : store(folder, source, progress, work)) {
         receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
         if (receipt.stored() != null) {
@@ -174,10 +181,26 @@ abstract class LoadCommand implements Runnable {
     return expireBefore == null ? null : ExpireBefore.parse(expireBefore, zone);
   }
 
+  /** After the load, the count would wait for the slowest machine to take in all the day's rows. */
+  private void countAhead(@Nullable ExpireBefore expiry) {
+    if (expiry != null && !dryRun && counting == null) {
+      BankClient client = opened.get().client(bank);
+      counting =
+          opened
+              .get()
+              .scheduler()
+              .fork("count", () -> Optional.of(client.countExpiry(expiry.time())))
+              // The expiry then counts by itself, and reports what is still wrong.
+              .exceptionally(_ -> Optional.empty());
+    }
+  }
+
   private String expire(ClusterFolder folder, ExpireBefore expiry, LoadReceipt load) {
     try {
+      Optional<ExpiryCount> ahead =
+          counting == null ? Optional.empty() : folder.scheduler().join(counting);
       return expiry.after(
-          load, folder.client(bank), stored -> confirmation.confirm(folder, bank, stored));
+          load, ahead, folder.client(bank), stored -> confirmation.confirm(folder, bank, stored));
     } catch (Refusal | Unavailable e) {
       throw new Unavailable(
           "The load stands, but repeat the expiry with aloof expire. " + e.getMessage(), e);

@@ -3,6 +3,7 @@ package aloof.storage.catalog;
 import static aloof.model.Limits.COPIES;
 
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.BankLayout;
@@ -28,8 +29,10 @@ import aloof.storage.piece.IdKeys;
 import aloof.task.Scheduler;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -324,6 +327,28 @@ public final class Bank implements Machines {
     return result;
   }
 
+  /** In order, and in one entry where it can. A refusal is a command's result. */
+  List<CatalogResult> submitAll(List<CatalogCommand> commands) {
+    List<CatalogResult> results = new ArrayList<>();
+    // A command that notes this member's start goes alone, since it may be refused.
+    while (results.size() < commands.size() && (!startNoted || commands.size() == 1)) {
+      try {
+        results.add(submit(commands.get(results.size()).toBuilder()));
+      } catch (Refusal e) {
+        results.add(CatalogResult.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
+      }
+    }
+    var batch = CatalogCommand.Batch.newBuilder();
+    long now = scheduler.now().toEpochMilli();
+    for (CatalogCommand command : commands.subList(results.size(), commands.size())) {
+      batch.addCommands(stamp(command.toBuilder(), now));
+    }
+    if (batch.getCommandsCount() > 0) {
+      results.addAll(submit(CatalogCommand.newBuilder().setBatch(batch)).getBatchList());
+    }
+    return results;
+  }
+
   /**
    * Comes before this member's first command. Nodes may have outlived a catalog that went back, and
    * would take what they know of its lost positions for the new ones.
@@ -375,20 +400,24 @@ public final class Bank implements Machines {
   }
 
   private CatalogResult commit(CatalogCommand.Builder command, long timeMillis) {
-    command.setTimeMillis(timeMillis).setNotesLife(true);
+    ByteString bytes = stamp(command, timeMillis).toByteString();
     try {
-      return CatalogResult.parseFrom(
-          log.submit(catalog, level(command), command.build().toByteString(), RAFT_TIMEOUT));
+      return CatalogResult.parseFrom(log.submit(catalog, level(command), bytes, RAFT_TIMEOUT));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private static CatalogCommand stamp(CatalogCommand.Builder command, long timeMillis) {
+    return command.setTimeMillis(timeMillis).setNotesLife(true).build();
   }
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
       case BEGIN_COMPACTIONS, END_UNDO, SKIP_TO, BEGIN_RESTORE, FOUND -> FeatureLevel.SECOND;
       case SCHEMA -> FeatureLevel.SIXTH;
-      case BEGIN, COMMIT, EXPIRE, SWAPS -> FeatureLevel.FIFTH;
+      case BATCH, EXPIRE -> FeatureLevel.SEVENTH;
+      case BEGIN, COMMIT, SWAPS -> FeatureLevel.FIFTH;
       case KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES, NEW_HISTORY -> FeatureLevel.FOURTH;
       case PRESENT, MOVE_MACHINE -> FeatureLevel.FIFTH;
       case ABORT_TICKET -> command.getUnlessShared() ? FeatureLevel.SIXTH : FeatureLevel.FIRST;

@@ -2,6 +2,7 @@ package aloof.storage.catalog;
 
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.PieceFile;
@@ -232,6 +233,15 @@ public final class BankCaller {
         }
       }
     }
+  }
+
+  /**
+   * A late revision of the catalog in this life, or 0. A command that names it shows that its
+   * sender had not given up before the changes up to it began.
+   */
+  public long revisionIn(long life) {
+    CatalogHead head = awaitCatalog(BankCalls.REVISION, BankCalls.VOID);
+    return Catalog.life(head) == life ? head.getRevision() : 0;
   }
 
   /** Sends the request to every member, and waits a moment for their answers. */

@@ -5,6 +5,7 @@ import aloof.proto.BankHealth;
 import aloof.proto.BankVoid;
 import aloof.proto.BundleSlices;
 import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogUpdate;
@@ -82,6 +83,11 @@ public final class BankCalls {
           CatalogQuery.getDefaultInstance(),
           CatalogUpdate.getDefaultInstance(),
           andBackup(ALL));
+
+  /** Only the revision and the {@link Catalog#life}, as far as that member has got. */
+  public static final Method<BankVoid, CatalogHead> REVISION =
+      method("Revision", VOID, CatalogHead.getDefaultInstance(), STAFF);
+
   public static final Method<NodeHeartbeat, NodeHeartbeatReply> HEARTBEAT =
       method(
           "Heartbeat",

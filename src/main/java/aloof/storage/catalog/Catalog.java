@@ -74,6 +74,21 @@ public final class Catalog implements StateMachine {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException(e);
     }
+    if (!command.hasBatch()) {
+      return apply(command).toByteString();
+    }
+    var results = CatalogResult.newBuilder();
+    for (CatalogCommand each : command.getBatch().getCommandsList()) {
+      try {
+        results.addBatch(apply(each));
+      } catch (Refusal e) {
+        results.addBatchBuilder().setRefusal(String.valueOf(e.getMessage()));
+      }
+    }
+    return results.build().toByteString();
+  }
+
+  private CatalogResult apply(CatalogCommand command) {
     if (head.getRevision() == 0 && !command.hasFound()) {
       throw new Refusal("The bank's catalog is not founded yet.");
     }
@@ -142,7 +157,7 @@ public final class Catalog implements StateMachine {
         partitions.found(command.getBeginRestore());
       }
       case SCHEMA -> BankSchemas.apply(command.getSchema(), head, next);
-      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
+      case BATCH, KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     boolean moves = next.getPosition() != head.getPosition();
     if (command.getNotesLife()) {
@@ -152,7 +167,7 @@ public final class Catalog implements StateMachine {
     if (moves) {
       moveListeners.forEach(Runnable::run);
     }
-    return result.setRevision(head.getRevision()).build().toByteString();
+    return result.setRevision(head.getRevision()).build();
   }
 
   private void found(CatalogCommand.Found found, CatalogHead.Builder next) {
@@ -408,12 +423,16 @@ public final class Catalog implements StateMachine {
       result.setReceipt(earlier.get()).setPosition(earlier.get().getPosition());
       return;
     }
+    long begun =
+        command.getBegunRevision() == 0
+            ? next.getRevision()
+            : Math.min(command.getBegunRevision(), next.getRevision());
     if (command.hasIfPosition()) {
-      if (command.getIfPosition() != head.getPosition() || isOfAnotherLife(command, next)) {
+      if (!isCountTrue(command) || isOfAnotherLife(command, next)) {
         result.setOvertaken(true);
         return;
       }
-      close(command.getTicket(), next.setNewestBegun(next.getRevision()));
+      close(command.getTicket(), next.setNewestBegun(Math.max(begun, head.getNewestBegun())));
     }
     if (expiry.hasRecords() && head.getUndoableFrom() == 0) {
       next.setUndoableFrom(head.getPosition() + 1);
@@ -431,11 +450,19 @@ public final class Catalog implements StateMachine {
               .setRows(expiry.getRecords())
               .setReplaced(expiry.getRecords())
               .setPosition(result.getPosition())
-              .setBegunRevision(command.hasIfPosition() ? next.getRevision() : 0)
+              .setBegunRevision(command.hasIfPosition() ? begun : 0)
               .setTimeMillis(command.getTimeMillis()));
       loads.add(
           result.getReceipt(), CatalogCommand.Commit.getDefaultInstance(), undoableFrom(next));
     }
+  }
+
+  private boolean isCountTrue(CatalogCommand expiry) {
+    return expiry.getIfPosition() == head.getPosition()
+        || (expiry.hasSeenRevision()
+            && expiry.getSeenRevision() >= head.getNewestBegun()
+            && loads.spare(
+                expiry.getExpire().getBeforeMillis(), expiry.getIfPosition(), head.getPosition()));
   }
 
   public static boolean isUndoable(RowExpiry expiry, CatalogHeadOrBuilder head) {

@@ -17,23 +17,23 @@ import aloof.raft.ReplicatedLog;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Role;
+import aloof.task.Batcher;
 import aloof.task.Scheduler;
 import aloof.task.SharedRounds;
-import aloof.task.Turnstile;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * A member's answers to the bank's nodes and loaders. Hundreds may call at one moment, and Raft's
- * threads get no more of a core than each of theirs. So they share what they ask of the log, or
- * take turns at it.
+ * threads get no more of a core than each of theirs. So they share their reads of the log, and its
+ * entries.
  */
 public final class CatalogService {
   private static final Duration HOLD_TIME = Duration.ofSeconds(4);
   private static final Duration HOLD_POLL = Duration.ofMillis(20);
 
-  /** Enough for a disk's sync to serve several. */
-  private static final int COMMANDS_AT_ONCE = 8;
+  /** Room for the commits of a large bank's day. A larger entry would hold up Raft's heartbeats. */
+  private static final int MOST_BATCH_BYTES = 1 << 20;
 
   /** With the command's own time, this is within a caller's 20 s. */
   private static final Duration LONGEST_TURN = Duration.ofSeconds(10);
@@ -48,7 +48,7 @@ public final class CatalogService {
   private final Scheduler scheduler;
   private final SharedRounds founding;
   private final SharedRounds catchUp;
-  private final Turnstile commands;
+  private final Batcher<CatalogCommand, CatalogResult> commands;
   private volatile Hold hold;
 
   public CatalogService(
@@ -67,12 +67,19 @@ public final class CatalogService {
     this.log = log;
     this.founding = new SharedRounds(bank::found, scheduler);
     this.catchUp = new SharedRounds(bank::catchUp, scheduler);
-    this.commands = new Turnstile(COMMANDS_AT_ONCE, LONGEST_TURN, scheduler);
+    this.commands =
+        new Batcher<>(
+            bank::submitAll,
+            CatalogCommand::getSerializedSize,
+            MOST_BATCH_BYTES,
+            LONGEST_TURN,
+            scheduler);
   }
 
   public void serve(Endpoint endpoint) {
     endpoint.serve(BankCalls.COMMAND, this::command);
     endpoint.serve(BankCalls.QUERY, (_, query) -> query(query));
+    endpoint.serve(BankCalls.REVISION, (_, _) -> revision());
     endpoint.serve(
         BankCalls.HOLD,
         (_, request) -> {
@@ -157,6 +164,7 @@ public final class CatalogService {
               PRESENT,
               AWAY,
               AGES,
+              BATCH,
               KIND_NOT_SET ->
               false;
         };
@@ -180,13 +188,25 @@ public final class CatalogService {
     if (command.hasKeepMillis()) {
       signed.setBy(caller.name());
     }
-    CatalogResult result = commands.take(() -> bank.submit(signed));
+    CatalogResult result = commands.ask(signed.build());
+    if (result.hasRefusal()) {
+      throw new Refusal(result.getRefusal());
+    }
     var reply = CatalogReply.newBuilder().setResult(result);
     if (command.hasBegin() || command.hasBeginRestore() || result.getOvertaken()) {
       reply.setUpdate(
           query(CatalogQuery.newBuilder().setMinRevision(result.getRevision()).build()));
     }
     return reply.build();
+  }
+
+  private CatalogHead revision() {
+    CatalogHead head = catalog.head();
+    return CatalogHead.newBuilder()
+        .setRevision(head.getRevision())
+        .setHistory(head.getHistory())
+        .setMemberStart(head.getMemberStart())
+        .build();
   }
 
   /** Gives an undo or an expiry a gap in a stream of loads. Nothing rests on it. */

@@ -85,6 +85,23 @@ final class LoadBook {
     return byPosition.tailMap(position, true).values();
   }
 
+  /**
+   * Whether the records before an event time are the same at two positions. They are if no load in
+   * between adds or hides one. Its check saw all that it hides, but for the rows of changes since
+   * that check, so those must have added none either.
+   */
+  boolean spare(long beforeMillis, long counted, long newest) {
+    long checked =
+        from(counted + 1).stream()
+            .mapToLong(load -> load.getReach().getCheckedPosition())
+            .reduce(counted, Math::min);
+    return counted <= newest
+        && from(checked + 1).stream()
+                .filter(load -> load.hasReach() && load.getReach().getFromMillis() >= beforeMillis)
+                .count()
+            == newest - checked;
+  }
+
   /** As in a {@code LoadsQuery}. The oldest receipt stands in for any that are forgotten. */
   List<LoadReceipt> undosAfter(long position, Set<Integer> orRestamped) {
     boolean forgot =

@@ -382,12 +382,23 @@ public final class BankClient {
 
   /** Removes the stored rows with an earlier event time, under a key that can be undone. */
   public LoadReceipt expire(Instant before) {
-    return Expiry.run(Expiry.key(scheduler.randomLong()), before, precondition, peers, scheduler);
+    return Expiry.run(
+        Expiry.key(scheduler.randomLong()),
+        before,
+        Optional.empty(),
+        precondition,
+        peers,
+        scheduler);
   }
 
-  /** The same as a step of this load's job, and so at most once for all its repeats. */
-  public LoadReceipt expireAfter(LoadReceipt load, Instant before) {
-    return Expiry.run(Expiry.keyAfter(load), before, precondition, peers, scheduler);
+  /** Counts for {@link #expireAfter}, while the machines aren't yet busy with a day's loads. */
+  public ExpiryCount countExpiry(Instant before) {
+    return ExpiryCount.of(before, peers, scheduler);
+  }
+
+  /** An expiry as a step of this load's job, and so at most once for all its repeats. */
+  public LoadReceipt expireAfter(LoadReceipt load, Instant before, Optional<ExpiryCount> ahead) {
+    return Expiry.run(Expiry.keyAfter(load), before, ahead, precondition, peers, scheduler);
   }
 
   /**

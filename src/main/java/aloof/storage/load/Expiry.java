@@ -8,17 +8,15 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.RowExpiry;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
-import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import com.google.common.hash.Hashing;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
- * Removes the rows before an event time, once. It holds only at the position, and in the catalog's
- * life, where they were counted, so its count is true, and a copy that arrives late removes nothing
- * that came since.
+ * Removes the rows before an event time, once. It holds only in the catalog's life where they were
+ * counted, and while no change has touched a row so old. So its count is true, a day's loads don't
+ * hinder it, and a copy that arrives late removes nothing that came since.
  */
 final class Expiry {
   private static final int ATTEMPTS = 20;
@@ -40,39 +38,63 @@ final class Expiry {
         && change.getSource().equals("before " + Instant.ofEpochMilli(before.toEpochMilli()));
   }
 
+  /**
+   * @param ahead a count from before, to try first
+   */
   static LoadReceipt run(
       String key,
       Instant before,
+      Optional<ExpiryCount> ahead,
       Optional<Precondition> precondition,
       BankCaller peers,
       Scheduler scheduler) {
-    var records = new StoredRecords(OptionalLong.empty(), peers, scheduler);
-    var expiry = RowExpiry.newBuilder().setKey(key).setBeforeMillis(before.toEpochMilli());
+    Optional<LoadReceipt> quick =
+        ahead
+            .filter(count -> count.before().equals(before))
+            .flatMap(count -> attempt(key, count, 0, precondition, peers));
+    if (quick.isPresent()) {
+      return quick.get();
+    }
     long ticket = 0;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      long life = Catalog.life(records.state().getHead());
-      StoredRecords.Days counted = records.sumBefore(expiry.getBeforeMillis());
-      if (precondition.isPresent()
-          && precondition.get().changes(peers).getRivals().hasFromPosition()) {
-        abort(ticket, peers);
-        throw precondition.get().unmet();
+      Optional<LoadReceipt> receipt =
+          attempt(key, ExpiryCount.of(before, peers, scheduler), ticket, precondition, peers);
+      if (receipt.isPresent()) {
+        return receipt.get();
       }
-      CatalogResult result =
-          command(
-              CatalogCommand.newBuilder()
-                  .setExpire(expiry.setRecords(counted.records() - counted.withoutTime()))
-                  .setIfPosition(counted.position())
-                  .setIfLife(life)
-                  .setTicket(ticket),
-              peers);
-      if (!result.getOvertaken()) {
-        return result.getReceipt();
-      }
-      ticket = command(CatalogCommand.newBuilder().setBegin(expiry.getKey()), peers).getTicket();
+      ticket = command(CatalogCommand.newBuilder().setBegin(key), peers).getTicket();
       peers.tellMembers(BankCalls.HOLD, HoldRequest.newBuilder().setTicket(ticket).build());
     }
     abort(ticket, peers);
     throw new Unavailable("Loads kept overtaking the expiry, which changed nothing. Try again.");
+  }
+
+  /** Empty if it was overtaken. */
+  private static Optional<LoadReceipt> attempt(
+      String key,
+      ExpiryCount count,
+      long ticket,
+      Optional<Precondition> precondition,
+      BankCaller peers) {
+    var expiry =
+        CatalogCommand.newBuilder()
+            .setExpire(
+                RowExpiry.newBuilder()
+                    .setKey(key)
+                    .setBeforeMillis(count.before().toEpochMilli())
+                    .setRecords(count.records()))
+            .setIfPosition(count.position())
+            .setIfLife(count.life())
+            .setBegunRevision(count.revision() + 1)
+            .setTicket(ticket);
+    if (precondition.isEmpty()) {
+      expiry.setSeenRevision(peers.revisionIn(count.life()));
+    } else if (precondition.get().changes(peers).getRivals().hasFromPosition()) {
+      abort(ticket, peers);
+      throw precondition.get().unmet();
+    }
+    CatalogResult result = command(expiry, peers);
+    return result.getOvertaken() ? Optional.empty() : Optional.of(result.getReceipt());
   }
 
   private static void abort(long ticket, BankCaller peers) {

@@ -369,7 +369,7 @@ public final class Load implements AutoCloseable {
             .filter(piece -> !piece.getStamps())
             .mapToLong(PieceRef::getRows)
             .sum();
-    long epoch = target.get().placement().epoch();
+    Target before = target.get();
     var review = new LoadReview(written, new Fanout(target, peers, scheduler));
     LoadCheckReply checked = review.run(true);
     long removed = deletion ? 0 : checked.getRemoved();
@@ -381,8 +381,7 @@ public final class Load implements AutoCloseable {
             .addAllNotes(notes.values())
             .addAllIfNotes(requiredNotes)
             .setBegunRevision(begun.getRevision())
-            .setSeenRevision(begun.getRevision())
-            .setLayoutEpoch(epoch)
+            .setLayoutEpoch(before.placement().epoch())
             .setIfLife(begunInLife)
             .setReceipt(
                 claim.toBuilder()
@@ -391,6 +390,7 @@ public final class Load implements AutoCloseable {
                     .setAdded(deletion ? 0 : routed - replaced)
                     .setReplaced(replaced)
                     .setIds(rows - checked.getRepeats())
+                    .setReach(LoadReview.reach(checked, before.position()))
                     .setPieceFormat(PieceBuilder.FORMAT)
                     .setDigest(digest));
     if (premise != null) {
@@ -433,6 +433,8 @@ public final class Load implements AutoCloseable {
   /** Sending the commit again shows the catalog that this loader has not given it up. */
   private Optional<LoadReceipt> submit(
       CatalogCommand.Commit.Builder commit, @Nullable CatalogHead chosenAt) {
+    // Without this, all but the last of many loads that begin together would commit twice.
+    commit.setSeenRevision(Math.max(begun.getRevision(), peers.revisionIn(begunInLife)));
     CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
     for (int sent = 1; reply.getResult().getOvertaken(); sent++) {
       if (sent == MOST_COMMITS) {

@@ -1,10 +1,12 @@
 package aloof.storage.load;
 
+import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
+import aloof.proto.LoadReach;
 import aloof.proto.PieceRef;
 import aloof.proto.RivalQuery;
 import aloof.storage.catalog.BankCaller;
@@ -12,6 +14,8 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.PieceLists;
 import aloof.task.Scheduler;
+import com.google.common.math.LongMath;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,8 @@ import java.util.stream.Stream;
  * been lost since the upload.
  */
 public final class LoadReview {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
   private final long ticket;
   private final Map<Integer, List<PieceRef>> pieces;
   private final Fanout fanout;
@@ -44,7 +50,10 @@ public final class LoadReview {
       new LoadReview(commit.getWritten(), fanout).run(false);
       commit
           .setLayoutEpoch(now.getHead().getLayout().getEpoch())
-          .setIfLife(Catalog.life(now.getHead()));
+          .setIfLife(Catalog.life(now.getHead()))
+          // A bank that was put back may have other records than those that were compared.
+          .getReceiptBuilder()
+          .clearReach();
     }
   }
 
@@ -58,7 +67,21 @@ public final class LoadReview {
                 .setRemoved(a.getRemoved() + b.getRemoved())
                 .setRepeats(a.getRepeats() + b.getRepeats())
                 .setContested(a.getContested() || b.getContested())
+                .setEarliestMillis(Math.min(earliest(a), earliest(b)))
                 .build());
+  }
+
+  private static long earliest(LoadCheckReply checked) {
+    return checked.hasEarliestMillis() ? checked.getEarliestMillis() : Rows.NO_TIME;
+  }
+
+  /** For the receipt of a load that was compared at this position or a later one. */
+  static LoadReach reach(LoadCheckReply checked, long position) {
+    long day = Math.floorDiv(earliest(checked), DAY_MILLIS);
+    return LoadReach.newBuilder()
+        .setFromMillis(LongMath.saturatedMultiply(day, DAY_MILLIS))
+        .setCheckedPosition(position)
+        .build();
   }
 
   /**

@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.BundleSlice;
@@ -212,7 +213,10 @@ public final class LoadChecker {
     List<Piece> fresh = own.stream().filter(piece -> !piece.stamps()).toList();
     List<Piece> all = new ArrayList<>(fresh);
     all.addAll(ListedPiece.pieces(stored));
-    var counts = LoadCheckReply.newBuilder();
+    var counts =
+        LoadCheckReply.newBuilder()
+            .setEarliestMillis(
+                fresh.stream().mapToLong(Piece::earliest).reduce(Rows.NO_TIME, Math::min));
     Map<Integer, BitSet> hit = new HashMap<>();
     Map<Integer, BitSet> deleted = new HashMap<>();
     IdJoin.run(
@@ -240,6 +244,12 @@ public final class LoadChecker {
           BitSet removed = Objects.requireNonNull(deleted.get(index));
           removed.and(rows);
           counts.setRemoved(counts.getRemoved() + removed.cardinality());
+          if (old.piece().earliest() < counts.getEarliestMillis()) {
+            counts.setEarliestMillis(
+                rows.stream()
+                    .mapToLong(old.piece()::time)
+                    .reduce(counts.getEarliestMillis(), Math::min));
+          }
         });
     return counts.setReplaced(hit.values().stream().mapToLong(BitSet::cardinality).sum()).build();
   }

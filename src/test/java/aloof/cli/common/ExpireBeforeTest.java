@@ -12,6 +12,7 @@ import aloof.storage.replica.TestBank;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -35,19 +36,20 @@ class ExpireBeforeTest {
   void aRepeatSparesWhatWasLoadedOrBroughtBackSince() {
     load(1, 50);
     LoadReceipt night = load(2, 200);
-    EXPIRY.after(night, client, confirmed::add);
+    EXPIRY.after(night, Optional.empty(), client, confirmed::add);
     assertEquals(Set.of(2), bank.records().keySet());
     LoadReceipt first = confirmed.getFirst();
 
     load(3, 60);
-    assertTrue(EXPIRY.after(night, client, confirmed::add).contains(first.getKey()));
+    assertTrue(
+        EXPIRY.after(night, Optional.empty(), client, confirmed::add).contains(first.getKey()));
     assertEquals(Set.of(2, 3), bank.records().keySet());
     assertEquals(List.of(first, first), confirmed);
 
     client.undo(first.getKey());
     // A job may take its time from the day on which it runs.
     var later = new ExpireBefore(Instant.ofEpochMilli(150));
-    assertTrue(later.after(night, client, confirmed::add).contains("undone"));
+    assertTrue(later.after(night, Optional.empty(), client, confirmed::add).contains("undone"));
     assertEquals(Set.of(1, 2, 3), bank.records().keySet());
   }
 
@@ -57,7 +59,7 @@ class ExpireBeforeTest {
     load(1, 50);
     LoadReceipt night = load(2, 200);
     load(3, 300);
-    EXPIRY.after(night, client, confirmed::add);
+    EXPIRY.after(night, Optional.empty(), client, confirmed::add);
     assertEquals(Set.of(2, 3), bank.records().keySet());
   }
 
@@ -66,7 +68,7 @@ class ExpireBeforeTest {
     LoadReceipt night = load(2, 200);
     EXPIRY.run(client, confirmed::add);
     load(3, 60);
-    EXPIRY.after(night, client, confirmed::add);
+    EXPIRY.after(night, Optional.empty(), client, confirmed::add);
     assertEquals(Set.of(2, 3), bank.records().keySet());
   }
 
@@ -76,7 +78,7 @@ class ExpireBeforeTest {
     LoadReceipt night = load(2, 200).toBuilder().setPieceFormat(2).build();
     client.expire(Instant.ofEpochMilli(101));
     load(3, 60);
-    EXPIRY.after(night, client, confirmed::add);
+    EXPIRY.after(night, Optional.empty(), client, confirmed::add);
     assertEquals(Set.of(2, 3), bank.records().keySet());
   }
 }

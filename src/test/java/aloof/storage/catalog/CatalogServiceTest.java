@@ -1,8 +1,10 @@
 package aloof.storage.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogQuery;
@@ -39,6 +41,7 @@ class CatalogServiceTest {
   private final Catalog catalog = new Catalog();
   private int atTheLog;
   private int mostAtTheLog;
+  private int entries;
 
   @BeforeEach
   void serve() {
@@ -65,6 +68,7 @@ class CatalogServiceTest {
         (_, method, arguments) -> {
           if (List.of("submit", "catchUp").contains(method.getName())) {
             mostAtTheLog = Math.max(mostAtTheLog, ++atTheLog);
+            entries += method.getName().equals("submit") ? 1 : 0;
             member.sleep(Duration.ofMillis(100));
             atTheLog--;
           }
@@ -93,6 +97,21 @@ class CatalogServiceTest {
   }
 
   @Test
+  void aRefusalConcernsOnlyItsOwnCommandOfAnEntry() {
+    var replies =
+        IntStream.range(0, 20)
+            .mapToObj(i -> CatalogCommand.newBuilder().setBegin(i % 2 == 0 ? "" : "load " + i))
+            .map(c -> callers.call("member", BankCalls.COMMAND, c.build(), Duration.ofSeconds(20)))
+            .toList();
+    sim.runFor(Duration.ofSeconds(21));
+    for (int i = 0; i < replies.size(); i += 2) {
+      assertInstanceOf(Refusal.class, replies.get(i).exceptionNow());
+      assertTrue(replies.get(i + 1).join().getResult().getTicket() > 0);
+    }
+    assertEquals(10, catalog.head().getOpenTicketsCount());
+  }
+
+  @Test
   void readsShareTheirLookAtTheLog() {
     allCall(BankCalls.QUERY, _ -> CatalogQuery.getDefaultInstance());
     mostAtTheLog = 0;
@@ -102,11 +121,12 @@ class CatalogServiceTest {
   }
 
   @Test
-  void commandsTakeTurnsAndAllCommit() {
+  void commandsShareEntriesAndAllCommit() {
     var replies =
         allCall(BankCalls.COMMAND, i -> CatalogCommand.newBuilder().setBegin("load " + i).build());
     assertEquals(
         CALLERS, replies.stream().map(reply -> reply.getResult().getTicket()).distinct().count());
-    assertEquals(8, mostAtTheLog);
+    assertEquals(1, mostAtTheLog);
+    assertTrue(entries <= 4, entries + " entries");
   }
 }

@@ -9,6 +9,7 @@ import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.node.BankNode;
+import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
@@ -24,6 +25,7 @@ import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankConfig;
+import aloof.storage.catalog.Catalog;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.load.PieceCopier;
@@ -33,6 +35,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -224,6 +227,18 @@ final class SimBank {
     sim.runFor(time);
     processes.values().forEach(SimProcess::resume);
     awaitHealthy();
+  }
+
+  /** Gets the catalog's log entries from now on. */
+  List<CatalogCommand> catalogEntries() {
+    List<CatalogCommand> entries = new ArrayList<>();
+    group.observe(
+        (machine, command, _) -> {
+          if (machine.equals(Catalog.NAME)) {
+            entries.add(CatalogCommand.parseFrom(command));
+          }
+        });
+    return entries;
   }
 
   String leader() {

@@ -42,6 +42,7 @@ final class Steps {
   final Multiset<String> sentBytes = HashMultiset.create();
 
   final Multiset<Object> calls = HashMultiset.create();
+  final Multiset<String> callers = HashMultiset.create();
 
   /** The commands to the catalog that are held up on their way, so that their calls fail. */
   Predicate<CatalogCommand> withhold = _ -> false;
@@ -101,6 +102,7 @@ final class Steps {
               return CompletableFuture.failedFuture(new Unavailable("The link is down."));
             }
             calls.add(arguments[1]);
+            callers.add(process.name());
             sentBytes.add(process.name(), size((Message) arguments[2]));
           }
           try {

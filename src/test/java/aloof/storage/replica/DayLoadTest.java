@@ -1,0 +1,144 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.CatalogCommand;
+import aloof.proto.LoadReceipt;
+import aloof.sim.SimProcess;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.ExpiryCount;
+import aloof.storage.load.Load;
+import aloof.storage.replica.SimBank.Row;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every machine loads its day at once, and the oldest day expires. All times are simulated. */
+class DayLoadTest {
+  private static final Schema SCHEMA = Schema.numbered(2, false);
+  private static final long DAY = Duration.ofDays(1).toMillis();
+  private static final Instant CUT = Instant.ofEpochMilli(DAY);
+  private static final int ROWS = 1000;
+
+  private static Map<RecordId, Row> day(SimBank bank, int from, int to, int day) {
+    return Maps.transformValues(bank.rows(from, to, day), row -> new Row(row.values(), day * DAY));
+  }
+
+  /** With ids 0 to 99 on day 0, which expires, and 100 to 199 on day 1. */
+  private static SimBank bank(int size) {
+    SimBank bank = new SimBank(1, size, SCHEMA);
+    // A member's first command after its start outdates the counts and reviews under way.
+    for (int i = 0; i < 20; i++) {
+      bank.client(bank.sim.process("early-" + i)).load("early " + i).abort();
+    }
+    bank.load(day(bank, 0, 100, 0));
+    bank.load(day(bank, 100, 200, 1));
+    bank.sim.runFor(Duration.ofSeconds(10));
+    return bank;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 32})
+  void callsAndEntriesKeepToTheirBounds(int size) {
+    SimBank bank = bank(size);
+    ExpiryCount count = bank.client.countExpiry(CUT);
+    bank.steps.calls.clear();
+    bank.steps.callers.clear();
+    List<CatalogCommand> entries = bank.catalogEntries();
+    List<CompletableFuture<LoadReceipt>> loads = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      SimProcess loader = bank.sim.process("loader-" + i);
+      BankClient client = bank.client(loader);
+      var rows = day(bank, ROWS * (i + 1), ROWS * (i + 2), 2);
+      boolean expires = i == 0;
+      loads.add(
+          loader.fork(
+              "day",
+              () -> {
+                LoadReceipt load = bank.load(client, loader.name(), rows);
+                return expires ? client.expireAfter(load, CUT, Optional.of(count)) : load;
+              }));
+    }
+    assertTrue(
+        bank.sim.runUntil(
+            () -> loads.stream().allMatch(CompletableFuture::isDone), Duration.ofSeconds(2)));
+
+    assertEquals(100, loads.getFirst().join().getRows());
+    loads.stream().skip(1).forEach(load -> assertEquals(ROWS, load.join().getAdded()));
+    // Its beginning, the put, two checks, the revision and its commit.
+    for (int i = 1; i < size; i++) {
+      assertEquals(6, bank.steps.callers.count("loader-" + i));
+    }
+    assertEquals(2 * size + 1, bank.steps.calls.count(BankCalls.COMMAND));
+    assertEquals(0, bank.steps.calls.count(BankCalls.DAYS));
+    // A load's rows must reach each machine, and nothing else goes there.
+    assertTrue(bank.steps.calls.count(BankCalls.CHECK_SLICES) <= size * size);
+    assertTrue(entries.size() <= 16 + size / 2, entries.size() + " entries");
+  }
+
+  private static LoadReceipt expireAfter(SimBank bank, ExpiryCount count, int recounts) {
+    bank.steps.calls.clear();
+    LoadReceipt expiry =
+        bank.client.expireAfter(bank.client.loads(1).getFirst(), CUT, Optional.of(count));
+    assertEquals(3 * recounts, bank.steps.calls.count(BankCalls.DAYS));
+    return expiry;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCountOutlastsCorrectionsOfLaterDays(boolean bundling) {
+    SimBank bank = bank(3).bundling(bundling);
+    ExpiryCount count = bank.client.countExpiry(CUT);
+    bank.load(day(bank, 150, 300, 2));
+    bank.delete(bank.rows(100, 120, 0).keySet());
+    assertEquals(100, expireAfter(bank, count, 0).getRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNoChangeOfTheDayThatExpires(boolean bundling) {
+    Map<Integer, Consumer<SimBank>> changes =
+        Map.of(
+            110, bank -> bank.load(day(bank, 500, 510, 0)),
+            80, bank -> bank.load(day(bank, 0, 20, 2)),
+            70, bank -> bank.delete(bank.rows(0, 30, 0).keySet()),
+            0, bank -> bank.client.undo("load 1"));
+    changes.forEach(
+        (left, change) -> {
+          SimBank bank = bank(3).bundling(bundling);
+          ExpiryCount count = bank.client.countExpiry(CUT);
+          change.accept(bank);
+          assertEquals((long) left, expireAfter(bank, count, 1).getRows());
+        });
+  }
+
+  @Test
+  void norALoadThatReplacesOldRowsWhichCameAfterItsCheck() {
+    SimBank bank = bank(3);
+    List<ExpiryCount> count = new ArrayList<>();
+    Load load = bank.client.load("correction");
+    load.add(bank.batch(day(bank, 500, 510, 2)));
+    bank.steps.beforeNext(
+        CatalogCommand::hasCommit,
+        () -> {
+          bank.load(day(bank, 500, 510, 0));
+          count.add(bank.client.countExpiry(CUT));
+        });
+    assertEquals(0, load.commit().getReplaced());
+    assertEquals(110, count.getFirst().records());
+    assertEquals(100, expireAfter(bank, count.getFirst(), 1).getRows());
+  }
+}
