@@ -40,6 +40,16 @@ def stored(bank: aloof.Client) -> pd.DataFrame:
     return frame
 
 
+def test_a_timeline_names_the_last_bank_or_machine(
+    bank: aloof.Client, stored: pd.DataFrame
+) -> None:
+    assert set(bank.timeline()["last_one"]) == {"bank-01"}
+    phases = bank.timeline(machines=True)
+    assert phases["last_one"].str.startswith("bank-01-node").all()
+    assert (phases["half"] <= phases["last"]).all()
+    assert phases["computing"].max() > 0
+
+
 def test_a_list_has_every_digit_of_what_was_loaded(
     bank: aloof.Client, stored: pd.DataFrame
 ) -> None:

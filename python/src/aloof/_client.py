@@ -133,6 +133,23 @@ class Client:
             raise AloofError(f"Run {run['run']} is {run['status']}. {run.get('reason', '')}")
         return str(run["run"])
 
+    def timeline(self, run: str | int = "latest", *, machines: bool = False) -> pd.DataFrame:
+        """When each phase of a run ended, by bank or by this bank's machines, and who was last.
+
+        Times are seconds from the run's request. The frame's `attrs["timeline"]` has all the rest.
+        """
+        path = f"/v1/runs/{quote(str(run), safe='')}/timeline{'/machines' if machines else ''}"
+        timeline = self._gateways.call("GET", path)
+        times = dict.fromkeys(["began", "half", "ninety", "last"], "float64")
+        shares = ["computing", "sending", "disk", "other_programs", "lost_to_host", "waiting"]
+        frame = table(
+            [phase | phase.get("shares", {}) for phase in timeline["phases"]],
+            {"name": "string", **times, "last_one": "string", "why": "string"}
+            | dict.fromkeys(shares, "float64"),
+        )
+        frame.attrs["timeline"] = timeline
+        return frame
+
     def outliers(self, run: str | int = "latest", **filters: str | bool) -> pd.DataFrame:
         """A list, with the times, attributes, values and verdicts of the bank's own records.
 

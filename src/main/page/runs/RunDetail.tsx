@@ -10,6 +10,7 @@ import { Bar, Card, Chip, Fact, Facts, Hint, Notice } from '../ui/parts';
 import { CutoffPlot } from '../ui/plots';
 import { Table } from '../ui/Table';
 import { Group } from './Group';
+import { Timeline } from './Timeline';
 import { atLeast, banksOf, bytesOf, hasList, recordsOf, StatusChip } from './tally';
 
 export function RunDetail({ run }: { run: Run }) {
@@ -32,6 +33,7 @@ export function RunDetail({ run }: { run: Run }) {
           <Banks run={run} />
         </div>
       </div>
+      <Timeline run={run} />
     </>
   );
 }
@@ -176,6 +178,7 @@ function Banks({ run }: { run: Run }) {
             'bank',
           ],
           ['Records', ({ records }) => (records || hasList(run) ? count(records) : '–'), 'number'],
+          ['Awaited alone', (bank) => duration(bank.awaitedSeconds), 'number'],
           ['Disclosed', (bank) => atLeast(run, bank.disclosedRecords), 'number'],
           ['Sent', ({ bytesSent }) => measured(bytesOf(run, bytesSent), bytesSent / most), 'number'],
           ['Received', ({ bytesReceived }) => measured(bytesOf(run, bytesReceived), bytesReceived / most), 'number'],

@@ -24,6 +24,7 @@ class ArchitectureTest {
           "raft.membership",
           "raft.bulk",
           "raft.ratis",
+          "timeline",
           "storage.piece",
           "index.store",
           "solve.protocol",

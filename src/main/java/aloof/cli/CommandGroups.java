@@ -29,6 +29,7 @@ final class CommandGroups implements CommandLine.IHelpSectionRenderer {
               "run",
               "results",
               "runs",
+              "timeline",
               "cancel",
               "schedule",
               "score",

@@ -22,6 +22,8 @@ import aloof.proto.SignedNotes;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
+import aloof.proto.Timeline;
+import aloof.proto.Times;
 import aloof.proto.ToBank;
 import aloof.rpc.Link;
 import aloof.rpc.OpenCalls;
@@ -50,6 +52,7 @@ final class BankSession {
 
   private static final System.Logger LOG = System.getLogger("aloof.coordinator");
   private static final int PAGE_BYTES = 2 << 20;
+  private static final int MAX_TIMES_BYTES = 8 << 10;
   private static final Duration PROGRESS_WAIT = Duration.ofSeconds(10);
 
   private static final Duration ASK_ABLE_EVERY = Duration.ofSeconds(5);
@@ -409,6 +412,22 @@ final class BankSession {
               .formatted(bank, snapshot));
     }
     return answer(call, FromBank.KindCase.SOLVED).getSolved();
+  }
+
+  /** Blocks until the bank has gathered its times of a run that has ended, or the link breaks. */
+  Times times(RunRecord ended, Timeline asked) {
+    // A bank takes the coordinators' time from the call, so it must have answered a moment ago.
+    lead.changed.until(() -> !lags(ended.getRevision()), PROGRESS_WAIT);
+    Session open = open();
+    if (open == null || open.revision < ended.getRevision()) {
+      throw new Unavailable(bank + " is unreachable.");
+    }
+    Times times =
+        answer(
+                open.call(ToBank.newBuilder().setTimeline(asked).setNow(lead.now())),
+                FromBank.KindCase.TIMES)
+            .getTimes();
+    return times.getSerializedSize() <= MAX_TIMES_BYTES ? times : Times.getDefaultInstance();
   }
 
   private FromBank answer(CompletableFuture<FromBank> call, FromBank.KindCase expected) {

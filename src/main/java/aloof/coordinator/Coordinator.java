@@ -1,6 +1,7 @@
 package aloof.coordinator;
 
 import aloof.ledger.Ledger;
+import aloof.ledger.TimelineStore;
 import aloof.link.TrustExchange;
 import aloof.link.TrustLog;
 import aloof.model.Refusal;
@@ -22,6 +23,7 @@ import aloof.rpc.Network;
 import aloof.rpc.Pem;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
+import aloof.timeline.Usage;
 import com.google.common.collect.Maps;
 import java.lang.System.Logger.Level;
 import java.security.cert.X509Certificate;
@@ -61,6 +63,8 @@ public final class Coordinator {
   private final GroupClock clock;
   private final DialWatch dials;
   private final Strangers strangers;
+  private final TimelineStore timelines;
+  private volatile Usage usage = Usage.NONE;
   private volatile @Nullable Leader leader;
 
   /** Construct it before the log starts. */
@@ -79,10 +83,17 @@ public final class Coordinator {
     clock = new GroupClock(log, scheduler);
     ledger = new Ledger(log.files(Ledger.NAME), changed::fire);
     log.register(ledger);
+    timelines = new TimelineStore(log);
+    log.register(timelines);
     dials = new DialWatch(config.members(), log, network, endpoint, scheduler);
     strangers = new Strangers(scheduler);
     endpoint.serve(Strangers.READ_COPY, (_, query) -> readCopy(query));
     new OperatorRelay(config.members(), log, network, scheduler).serve(endpoint, this::answer);
+  }
+
+  /** Call it before {@link #start}. */
+  public void measureWith(Usage measured) {
+    usage = measured;
   }
 
   public void start() {
@@ -204,7 +215,7 @@ public final class Coordinator {
       LOG.log(Level.WARNING, "The configured schema is ignored: the ledger holds another.");
     }
     LOG.log(Level.INFO, config.name() + " leads");
-    Leader next = new Leader(lead);
+    Leader next = new Leader(lead, timelines, usage);
     next.start();
     leader = next;
     changed.fire();

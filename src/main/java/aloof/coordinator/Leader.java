@@ -4,6 +4,7 @@ import aloof.ledger.Coverage;
 import aloof.ledger.FollowUps;
 import aloof.ledger.Ledger;
 import aloof.ledger.Nightly;
+import aloof.ledger.TimelineStore;
 import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerSettings;
 import aloof.proto.Question;
@@ -12,6 +13,7 @@ import aloof.proto.SnapshotRecord;
 import aloof.solve.consortium.Outcome;
 import aloof.solve.consortium.RunGroup;
 import aloof.solve.plan.MeasuredPlanner;
+import aloof.timeline.Usage;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** All that a coordinator does in one term as the leader. Nothing here outlives the term. */
 final class Leader {
   final LeaderTerm lead;
+  final TimelineKeeper timelines;
   private final Map<String, BankSession> lines = new ConcurrentSkipListMap<>();
 
   /** The history's revision when this term began. */
@@ -33,8 +36,9 @@ final class Leader {
   /** Guarded by this. */
   private final Map<Long, RunDriver> drivers = new TreeMap<>();
 
-  Leader(LeaderTerm lead) {
+  Leader(LeaderTerm lead, TimelineStore store, Usage usage) {
     this.lead = lead;
+    timelines = new TimelineKeeper(lead, store, usage, this::line);
     inheritedUpTo = lead.history.revision();
   }
 
@@ -44,6 +48,7 @@ final class Leader {
     lead.repeat("retire snapshots", this::retireSnapshots);
     lead.repeat("fire the schedule", this::fireSchedule);
     lead.repeat("follow the night up", this::followUp);
+    timelines.resume();
   }
 
   /** Empty unless the bank is or was a member. */
@@ -84,9 +89,14 @@ final class Leader {
     List<RunDriver> started = new ArrayList<>();
     for (RunRecord run : group) {
       if (run.getStatus() == RunRecord.Status.RUNNING) {
+        boolean inherited = run.getRevision() <= inheritedUpTo;
         started.add(
             new RunDriver(
-                run, lead, lines(Coverage.banks(run)), run.getRevision() <= inheritedUpTo));
+                run,
+                lead,
+                lines(Coverage.banks(run)),
+                inherited,
+                timelines.follow(run, inherited)));
         drivers.put(run.getQuestion().getRun(), started.getLast());
       }
     }

@@ -81,6 +81,14 @@ final class RequestHandler {
             .latest(StandingQuestions.named(lead.history.standing(), request.getLatestOf()))
             .ifPresent(run -> withList(reply, run));
       }
+      case TIMELINE -> {
+        lead.catchUp();
+        RunRecord run = live(ledger.run(request.getTimeline()));
+        if (!operator && !Records.covers(run, asker)) {
+          throw new Refusal("There is no run " + request.getTimeline() + ".");
+        }
+        reply.addRuns(run).setTimeline(leader.timelines.read(run));
+      }
       case CANCEL -> reply.addRuns(cancel(request.getCancel(), asker, operator));
       case RUNS -> {
         lead.catchUp();

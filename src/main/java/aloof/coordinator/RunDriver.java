@@ -7,6 +7,7 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankTally;
 import aloof.proto.LedgerCommand;
+import aloof.proto.Phase;
 import aloof.proto.Progress;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
@@ -19,6 +20,8 @@ import aloof.solve.consortium.RunKeeper;
 import aloof.solve.consortium.ScoreSolver;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.task.Signal;
+import aloof.timeline.RunClock;
+import aloof.timeline.Stopwatch;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collection;
@@ -49,6 +52,7 @@ final class RunDriver implements RunKeeper {
   private final RunBanks banks;
   private final RunTally earlier;
   private final Signal traffic;
+  private final Stopwatch watch;
 
   /** An earlier leader began the run, and what it had not saved of its counts is lost. */
   private final boolean inherited;
@@ -62,7 +66,13 @@ final class RunDriver implements RunKeeper {
   /** Kept once seen, since the bank's link may break before the run's end is written. */
   private volatile Optional<MemberStop> memberStop = Optional.empty();
 
-  RunDriver(RunRecord run, LeaderTerm lead, Collection<BankSession> lines, boolean inherited) {
+  RunDriver(
+      RunRecord run,
+      LeaderTerm lead,
+      Collection<BankSession> lines,
+      boolean inherited,
+      Stopwatch watch) {
+    this.watch = watch;
     this.inherited = inherited;
     this.run = run;
     this.id = run.getQuestion().getRun();
@@ -77,6 +87,7 @@ final class RunDriver implements RunKeeper {
   }
 
   Outcome score() {
+    watch.enter(Phase.SEARCHES);
     return new ScoreSolver(run.getQuestion(), run.getRequestedBy(), banks, this, lead.scheduler)
         .solve();
   }
@@ -109,11 +120,15 @@ final class RunDriver implements RunKeeper {
     lead.scheduler.start("keep the counts of run " + id, this::keepCounts);
     while (true) {
       CompletableFuture<Void> change = lead.changed.next();
+      watch.unready().stream()
+          .filter(bank -> banks.line(bank).isReadyFor(run))
+          .forEach(watch::ready);
       if (solving.isDone() || stopped()) {
         break;
       }
       lead.scheduler.await(CompletableFuture.anyOf(change, solving), lead.until(run.getDeadline()));
     }
+    watch.stop();
     List<String> busy = busy();
     boolean late =
         lead.now() >= run.getDeadline() || lead.history.isGone(run.getQuestion().getSnapshot());
@@ -306,12 +321,14 @@ final class RunDriver implements RunKeeper {
   private RunTally tally() {
     RunTally.Builder tally =
         RunTally.newBuilder()
-            .setProgress(progress)
+            .setProgress(progress.toBuilder().clearPhases().addAllPhases(watch.phases()))
             .setBytesAtLeast(inherited || banks.haveDialed())
             .setReplicationBytes(earlier.getReplicationBytes() + lead.replicationBytes(id));
-    earlier
-        .getBanksList()
-        .forEach(bank -> tally.addBanks(banks.line(bank.getBank()).tally(id, bank)));
+    for (BankTally bank : earlier.getBanksList()) {
+      tally.addBanks(
+          banks.line(bank.getBank()).tally(id, bank).toBuilder()
+              .setAwaitedMillis(watch.aloneMillis(bank.getBank())));
+    }
     return tally.build();
   }
 
@@ -371,8 +388,18 @@ final class RunDriver implements RunKeeper {
   }
 
   @Override
+  public RunClock clock() {
+    return watch;
+  }
+
+  @Override
   public void report(Progress latest) {
     progress = latest;
+    for (RunDriver other : group) {
+      if (!other.banks.wereCalled()) {
+        other.watch.awaits(latest.getAwaitedList());
+      }
+    }
   }
 
   @Override

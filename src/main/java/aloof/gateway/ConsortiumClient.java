@@ -217,6 +217,11 @@ public final class ConsortiumClient {
     return ask(request().setRuns(limit)).getRunsList();
   }
 
+  /** The reply has the run, and its timeline by bank. */
+  public LeaderReply timeline(long run) {
+    return ask(request().setTimeline(run));
+  }
+
   /** Returns the run as it ended, which may have been before the request. */
   public RunRecord cancel(long run) {
     return ask(request().setCancel(run)).getRuns(0);

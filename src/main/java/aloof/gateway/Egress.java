@@ -15,6 +15,7 @@ import aloof.proto.PositionMarks;
 import aloof.proto.RunAccount;
 import aloof.proto.SignedNotes;
 import aloof.proto.SyncReply;
+import aloof.proto.Times;
 import aloof.rpc.Link;
 import aloof.solve.protocol.BrokenInvariant;
 import java.util.List;
@@ -87,6 +88,11 @@ final class Egress {
   /** What coordinators have sent this bank, for those that have lost it. */
   void copy(long call, HistoryPage page) {
     send(FromBank.newBuilder().setCall(call).setCopy(page));
+  }
+
+  /** When the bank finished each phase of a run, and the mean of what its machines did. */
+  void times(long call, Times times) {
+    send(FromBank.newBuilder().setCall(call).setTimes(times));
   }
 
   /** One of a few fixed codes. */

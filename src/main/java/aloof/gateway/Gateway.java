@@ -94,6 +94,7 @@ public final class Gateway {
   private final Supplier<CatalogHead> head;
   private final OwnListStore ownLists;
   private final BankSolver solver;
+  private final BankTimelines timelines;
   private final RunHost host;
   private final Uplink uplink;
   private final ConsortiumClient consortium;
@@ -159,6 +160,11 @@ public final class Gateway {
     ownLists = new OwnListStore(config.bank(), log, history, scheduler);
     log.register(ownLists);
     endpoint.serve(OwnListStore.READ, (_, request) -> ownLists.read(request, this::atHome));
+    consortium =
+        new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
+    timelines =
+        new BankTimelines(config.members(), log, history, bank, consortium, network, scheduler);
+    endpoint.serve(BankTimelines.READ, (_, run) -> timelines.read(run.getValue()));
     solver =
         new BankSolver(
             config.bank(),
@@ -168,8 +174,6 @@ public final class Gateway {
             ownLists,
             notary.apply(history),
             scheduler);
-    consortium =
-        new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
     scorer = new RecordScorer(config, ids, log, history, consortium, privacy.limits(), scheduler);
     endpoint.serve(ScoreClient.SCORE, (_, request) -> scorer.score(request));
     scores = new ScoreClient(network, config.members(), scheduler);
@@ -202,6 +206,7 @@ public final class Gateway {
             log,
             history,
             host,
+            timelines,
             accounts,
             trust,
             reporter,
@@ -346,6 +351,10 @@ public final class Gateway {
   /** The bank's own copy, readable without any other site. */
   public History history() {
     return history;
+  }
+
+  public BankTimelines timelines() {
+    return timelines;
   }
 
   public OwnListStore ownLists() {

@@ -5,6 +5,7 @@ import aloof.link.TrustExchange;
 import aloof.link.TrustLog;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.BankFault;
 import aloof.proto.BankReport;
 import aloof.proto.BankSpending;
 import aloof.proto.ConfirmLoad;
@@ -58,6 +59,7 @@ final class Uplink {
   private final ReplicatedLog log;
   private final History history;
   private final RunHost host;
+  private final BankTimelines timelines;
   private final RunAccounts accounts;
   private final TrustLog trust;
   private final Reporter reporter;
@@ -83,6 +85,7 @@ final class Uplink {
       ReplicatedLog log,
       History history,
       RunHost host,
+      BankTimelines timelines,
       RunAccounts accounts,
       TrustLog trust,
       Reporter reporter,
@@ -96,6 +99,7 @@ final class Uplink {
     this.log = log;
     this.history = history;
     this.host = host;
+    this.timelines = timelines;
     this.accounts = accounts;
     this.trust = trust;
     this.reporter = reporter;
@@ -521,6 +525,16 @@ final class Uplink {
       }
     }
 
+    private void sendTimes(ToBank question) {
+      try {
+        egress.times(
+            question.getCall(), timelines.gather(question.getTimeline(), question.getNow()));
+      } catch (Unavailable | Refusal e) {
+        LOG.log(Level.INFO, "Could not gather a timeline yet: " + e.getMessage());
+        egress.fault(question.getCall(), BankFault.BANK_UNAVAILABLE);
+      }
+    }
+
     private void startOver() {
       try {
         host.forgetLedger(copied.getLedgerId());
@@ -660,6 +674,8 @@ final class Uplink {
       } else if (message.hasRecordedRevocations()) {
         recordedRevocations = message.getRecordedRevocations();
         changed.fire();
+      } else if (message.hasTimeline()) {
+        scheduler.start("gather a timeline", () -> sendTimes(message));
       } else if (message.hasDoubtEnded()) {
         doubtEnded = true;
         changed.fire();

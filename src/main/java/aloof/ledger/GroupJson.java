@@ -70,6 +70,8 @@ public record GroupJson(
         own.stream()
             .mapToLong(tally -> tally.getDisclosedRecords() - tally.getSharedRecords())
             .sum(),
-        own.stream().mapToLong(RunResult::newRecords).sum());
+        own.stream().mapToLong(RunResult::newRecords).sum(),
+        // The runs wait side by side.
+        own.stream().mapToLong(BankTally::getAwaitedMillis).max().orElse(0) / 1000.0);
   }
 }

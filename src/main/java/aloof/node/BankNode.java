@@ -53,6 +53,8 @@ import aloof.storage.replica.Sweeper;
 import aloof.storage.replica.Throttle;
 import aloof.storage.replica.Undoer;
 import aloof.task.Scheduler;
+import aloof.timeline.MachinePoll;
+import aloof.timeline.Recorder;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +107,7 @@ public final class BankNode {
   private final Indexer indexer;
   private final NodeSolver solver;
   private final PeerWatch watch;
+  private final Recorder recorder;
   private final List<Chore> chores = new ArrayList<>();
   private boolean standby;
   private volatile BooleanSupplier diskFails = () -> false;
@@ -130,7 +133,9 @@ public final class BankNode {
     this.name = name;
     this.network = network;
     this.scheduler = scheduler;
-    Endpoint endpoint = whileInPlace(open);
+    recorder = new Recorder(scheduler);
+    open.serve(MachinePoll.TIMES, (_, query) -> recorder.answer(query));
+    Endpoint endpoint = new LoadPhases(whileInPlace(open), recorder);
     store = new PieceStore(disk);
     store.sealOldFiles();
     peers = new BankCaller(config::members, network, scheduler);
@@ -161,6 +166,7 @@ public final class BankNode {
                     BankCalls.solve(network, follower.view().placement(), node, request),
                 MeasuredPlanner::new),
             scheduler);
+    solver.timeWith(recorder);
 
     new RecordService(holdings).serve(endpoint);
     new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
@@ -310,7 +316,8 @@ public final class BankNode {
     var roster = new Roster(scheduler);
     log.register(catalog);
     var bank = new Bank(config, catalog, roster, log, network, scheduler);
-    new CatalogService(name, bank, catalog, roster, log, scheduler).serve(endpoint);
+    new CatalogService(name, bank, catalog, roster, log, scheduler)
+        .serve(new LoadPhases(endpoint, recorder));
     seat =
         Optional.of(new Seat(log, bank, new CatalogLeader(bank, catalog, roster, log, scheduler)));
   }
@@ -365,6 +372,10 @@ public final class BankNode {
   /** See {@link PieceStore#sample}. */
   public List<? extends Rows> sample(long records) {
     return store.sample(records);
+  }
+
+  public Recorder recorder() {
+    return recorder;
   }
 
   public Holdings holdings() {

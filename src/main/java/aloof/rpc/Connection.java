@@ -11,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
@@ -19,11 +20,13 @@ import java.util.concurrent.Executors;
  * end as soon as either side's certificate is outdated.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
+  static final List<Thread> LOOP_THREADS = new CopyOnWriteArrayList<>();
+
   /** All sockets of a process share a few threads, and a one-core machine has just one. */
   static final EventLoopGroup LOOPS =
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          Thread.ofPlatform().daemon().name("socket-", 0).factory(),
+          Connection::loopThread,
           NioIoHandler.newFactory());
 
   static final LoopClock CLOCK = new LoopClock(LOOPS);
@@ -119,5 +122,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     traffic.closed(meter);
     unwatch.run();
     super.channelInactive(context);
+  }
+
+  private static Thread loopThread(Runnable loop) {
+    Thread thread =
+        Thread.ofPlatform().daemon().name("socket-" + LOOP_THREADS.size()).unstarted(loop);
+    LOOP_THREADS.add(thread);
+    return thread;
   }
 }

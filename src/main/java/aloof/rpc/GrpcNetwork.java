@@ -22,6 +22,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -130,6 +131,11 @@ public final class GrpcNetwork implements Network, Suspendable, AutoCloseable {
   @Override
   public boolean refuses(String address) {
     return refusalsAt(address).wasRefused();
+  }
+
+  /** Those that serve all of this process's sockets, as far as they have started. */
+  public static List<Thread> socketThreads() {
+    return List.copyOf(Connection.LOOP_THREADS);
   }
 
   @Override

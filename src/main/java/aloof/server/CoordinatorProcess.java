@@ -5,6 +5,7 @@ import aloof.raft.ratis.BackupService;
 import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Authority;
 import aloof.rpc.Dialer;
+import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
 import aloof.server.monitoring.Monitor;
@@ -13,6 +14,8 @@ import aloof.server.process.ProcessContext;
 import aloof.server.succession.CoordinatorMove;
 import aloof.server.succession.HeldSeat;
 import aloof.server.succession.SeatKeeper;
+import aloof.timeline.Usage;
+import aloof.timeline.UsageSampler;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -29,13 +32,14 @@ public final class CoordinatorProcess {
   public static void start(Path configFile, @Nullable Path data) {
     ProcessContext context = new ProcessContext(configFile, data, List.of(Role.COORDINATOR));
     context.require(context.config.getBanksCount() > 0, "banks");
-    SeatKeeper keeper = new SeatKeeper(context, seat -> duties(context, seat));
+    Usage usage = UsageSampler.start(GrpcNetwork::socketThreads);
+    SeatKeeper keeper = new SeatKeeper(context, seat -> duties(context, seat, usage));
     Monitor.start(context, keeper::lacking, keeper::addTo);
     context.listen();
     keeper.start();
   }
 
-  private static SeatKeeper.Duties duties(ProcessContext context, HeldSeat seat) {
+  private static SeatKeeper.Duties duties(ProcessContext context, HeldSeat seat, Usage usage) {
     RatisLog log = seat.log;
     Coordinator coordinator =
         new Coordinator(
@@ -49,6 +53,7 @@ public final class CoordinatorProcess {
             context.network,
             seat,
             seat.scheduler);
+    coordinator.measureWith(usage);
     seat.accept(Dialer.LINK, coordinator::accept);
     BackupService backups = BackupService.serve(seat, log);
     StatusService.serveCoordinator(seat, context, log, coordinator);

@@ -18,6 +18,7 @@ import aloof.raft.ratis.BackupService;
 import aloof.rpc.Caller;
 import aloof.rpc.Dialer;
 import aloof.rpc.Endpoint;
+import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.server.monitoring.Monitor;
@@ -34,6 +35,7 @@ import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.piece.FileDisk;
+import aloof.timeline.UsageSampler;
 import aloof.web.Web;
 import aloof.web.audit.ViewRelay;
 import aloof.web.http.WebConfig;
@@ -301,6 +303,7 @@ public final class NodeProcess {
             context.network,
             store.watch(context.endpoint),
             context.scheduler);
+    node.recorder().measureWith(UsageSampler.start(GrpcNetwork::socketThreads));
     context.scheduler.start("warm-up", node::warmUp);
     return node;
   }

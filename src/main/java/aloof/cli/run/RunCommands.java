@@ -47,6 +47,7 @@ public final class RunCommands {
           ScoresCommand.class,
           BacktestCommand.class,
           Runs.class,
+          TimelineCommand.class,
           Cancel.class,
           ScheduleCommand.class,
           MemberCommands.Banks.class,

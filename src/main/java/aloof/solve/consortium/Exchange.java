@@ -171,6 +171,7 @@ final class Exchange {
         }
       }
       handOver();
+      keeper.clock().awaits(awaited);
       onWait.accept(awaited);
       if (keeper.stopped()) {
         throw new Stop(new Outcome.Stopped(awaited));

@@ -1,7 +1,14 @@
 package aloof.solve.consortium;
 
+import static aloof.proto.Phase.BOUNDS_AND_SCORES;
+import static aloof.proto.Phase.CERTIFICATES;
+import static aloof.proto.Phase.INDEXES;
+import static aloof.proto.Phase.LAST_CANDIDATES;
+
 import aloof.proto.PhaseTime;
 import aloof.task.Scheduler;
+import aloof.timeline.RunClock;
+import aloof.timeline.Stopwatch;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -19,24 +26,27 @@ import java.util.Map;
  */
 final class Phases {
   enum Phase {
-    COUNTING("indexes"),
-    RECALLING("last candidates"),
-    SETTLING("bounds and scores"),
-    CERTIFYING("certificates");
+    COUNTING(INDEXES),
+    RECALLING(LAST_CANDIDATES),
+    SETTLING(BOUNDS_AND_SCORES),
+    CERTIFYING(CERTIFICATES);
 
-    private final String label;
+    private final aloof.proto.Phase shown;
 
-    Phase(String label) {
-      this.label = label;
+    Phase(aloof.proto.Phase shown) {
+      this.shown = shown;
     }
   }
 
+  private final RunClock clock;
   private final Scheduler scheduler;
   private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
   private Phase phase = Phase.COUNTING;
   private long since;
 
-  Phases(Scheduler scheduler) {
+  Phases(RunClock clock, Scheduler scheduler) {
+    this.clock = clock;
+    clock.enter(phase.shown);
     this.scheduler = scheduler;
     since = scheduler.nanos();
   }
@@ -50,6 +60,7 @@ final class Phases {
     nanos.merge(phase, now - since, Long::sum);
     since = now;
     phase = next;
+    clock.enter(next.shown);
   }
 
   List<PhaseTime> list() {
@@ -58,7 +69,7 @@ final class Phases {
         .map(
             time ->
                 PhaseTime.newBuilder()
-                    .setName(time.getKey().label)
+                    .setName(Stopwatch.name(time.getKey().shown))
                     .setSeconds(time.getValue() / 1e9)
                     .build())
         .toList();

@@ -4,6 +4,7 @@ import aloof.model.Entry;
 import aloof.proto.Certificate;
 import aloof.proto.Progress;
 import aloof.proto.Question;
+import aloof.timeline.RunClock;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,11 @@ public interface RunKeeper {
   /** The same, if it has a list, among those whose windows held about so many records. */
   default Optional<Precedent> asFull(long recordsInWindow) {
     return Optional.empty();
+  }
+
+  /** To be told the run's phases, and whom it waits for. */
+  default RunClock clock() {
+    return RunClock.NONE;
   }
 
   /** For display only. Never blocks. */

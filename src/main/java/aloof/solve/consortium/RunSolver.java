@@ -124,7 +124,7 @@ public final class RunSolver {
             this::goal);
     check = new ProofCheck(exchange, question.getNeighbors());
     prover = new Prover(question, exchange, scheduler);
-    phases = new Phases(scheduler);
+    phases = new Phases(keeper.clock(), scheduler);
   }
 
   /**

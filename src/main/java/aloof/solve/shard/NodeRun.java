@@ -10,7 +10,9 @@ import aloof.model.Unavailable;
 import aloof.proto.Claim;
 import aloof.proto.Measure;
 import aloof.proto.NodeRelay;
+import aloof.proto.Phase;
 import aloof.proto.Question;
+import aloof.proto.SearchKind;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardRoster;
@@ -22,6 +24,7 @@ import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.region.Region;
+import aloof.timeline.Marks;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +58,7 @@ final class NodeRun {
   private final Nodes nodes;
   private final Planner planner;
   private final Heap heap;
+  private final Marks marks;
   private final RunScheduler scheduler;
   private final Map<List<Integer>, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
@@ -63,7 +67,14 @@ final class NodeRun {
 
   private @Nullable Session session;
 
-  NodeRun(NodeSolver.Parts parts, Schema schema, Nodes nodes, Heap heap, RunScheduler scheduler) {
+  NodeRun(
+      NodeSolver.Parts parts,
+      Schema schema,
+      Nodes nodes,
+      Heap heap,
+      Marks marks,
+      RunScheduler scheduler) {
+    this.marks = marks;
     this.heap = heap;
     this.parts = parts;
     this.schema = schema;
@@ -97,11 +108,15 @@ final class NodeRun {
       return relay(request);
     }
     if (request.getQuestion().getMethod() == Question.Method.AUDIT) {
-      return PlainScan.handle(
-          request,
-          parts.holdings().read(request.getPosition(), request.getPartitionsList(), schema),
-          schema,
-          scheduler);
+      return marks.during(
+          request.getQuestion().getRun(),
+          Phase.SEARCHES,
+          () ->
+              PlainScan.handle(
+                  request,
+                  parts.holdings().read(request.getPosition(), request.getPartitionsList(), schema),
+                  schema,
+                  scheduler));
     }
     return onShard(request, request.getPartitionsList(), shard -> shard.handle(request));
   }
@@ -111,15 +126,17 @@ final class NodeRun {
     List<Integer> key = List.copyOf(partitions);
     CompletableFuture<ShardRun> shard;
     boolean fresh;
+    long run = request.getQuestion().getRun();
     synchronized (this) {
       fresh = !shards.containsKey(key);
       shard = shards.computeIfAbsent(key, _ -> new CompletableFuture<>());
     }
     try {
       if (fresh) {
-        shard.complete(open(request, key));
+        shard.complete(marks.during(run, Phase.INDEXES, () -> open(request, key)));
       }
-      return step.apply(scheduler.join(shard));
+      ShardRun opened = scheduler.join(shard);
+      return marks.during(run, phase(request), () -> step.apply(opened));
     } catch (RuntimeException e) {
       shard.completeExceptionally(e);
       if (shard.isCompletedExceptionally() || shard.resultNow().failed()) {
@@ -130,6 +147,16 @@ final class NodeRun {
       }
       throw e;
     }
+  }
+
+  private static Phase phase(ShardRequest request) {
+    SearchKind kind =
+        request.hasSearch()
+            ? request.getSearch().getKind()
+            : request.getRelay().getMeasure().getKind();
+    return kind.getNeighbors() == 0
+        ? Phase.BOUNDS
+        : kind.getCells() > 0 ? Phase.PROBES : Phase.SEARCHES;
   }
 
   private ShardRun open(ShardRequest request, List<Integer> partitions) {

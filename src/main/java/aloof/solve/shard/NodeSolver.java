@@ -6,6 +6,7 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.FailedCall;
 import aloof.proto.Invariant;
+import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.plan.Planner;
@@ -16,6 +17,7 @@ import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.PeerFailure;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
+import aloof.timeline.Marks;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.HashMap;
@@ -92,6 +94,7 @@ public final class NodeSolver {
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final EndedRuns ended = new EndedRuns();
   private long lastRun;
+  private volatile Marks marks = Marks.NONE;
 
   public NodeSolver(Parts parts, Scheduler scheduler) {
     this(parts, Runtime.getRuntime().maxMemory() / 5 * 4, PROCESS_BYTES, scheduler);
@@ -105,6 +108,10 @@ public final class NodeSolver {
     working =
         new WorkingMemory(
             () -> Math.min(heapBytes / WORKING_PARTS, ladderLimit - held()), scheduler);
+  }
+
+  public void timeWith(Marks recorder) {
+    marks = recorder;
   }
 
   /** Blocks until the answer is ready. Safe to repeat. */
@@ -174,6 +181,7 @@ public final class NodeSolver {
             (partitions, bytes) -> claim(run, partitions, bytes),
             () -> claimLadder(run),
             working.gate(first.getQuestion().getAside())),
+        run == 0 || first.getQuestion().getMethod() == Question.Method.SCORE ? Marks.NONE : marks,
         new RunScheduler(scheduler));
   }
 

@@ -11,10 +11,12 @@ import aloof.ledger.RunJson;
 import aloof.ledger.RunJson.Run;
 import aloof.ledger.RunJson.Snapshot;
 import aloof.ledger.StandingQuestions;
+import aloof.ledger.TimelineJson;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
+import aloof.proto.LeaderReply;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
@@ -28,12 +30,14 @@ import io.helidon.http.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and snapshots. Reading is local; starting and cancelling ask the coordinators. */
 public record RunApi(Gateway gateway, RunFinder runs) {
   private static final Duration SNAPSHOT_DEADLINE = Duration.ofSeconds(30);
+  private static final Duration TIMELINE_PATIENCE = Duration.ofSeconds(10);
   private static final long DEFAULT_DEADLINE_SECONDS = Duration.ofHours(6).toSeconds();
   private static final long MAX_DEADLINE_SECONDS = Duration.ofDays(7).toSeconds();
 
@@ -112,6 +116,24 @@ public record RunApi(Gateway gateway, RunFinder runs) {
             .answers(
                 GroupJson.class,
                 call -> GroupJson.of(gateway.history().group(runs.named(call)), runs::summary)),
+        Route.of(
+                "GET /v1/runs/{run}/timeline",
+                "Shows where a run's time went, by bank. It asks the coordinators.",
+                StaffRole.values())
+            .answers(
+                TimelineJson.class,
+                call ->
+                    timeline(
+                        call,
+                        gateway.consortium().withPatience(TIMELINE_PATIENCE)::timeline,
+                        null)),
+        Route.of(
+                "GET /v1/runs/{run}/timeline/machines",
+                "Shows the same by this bank's machines, once the run has ended.",
+                StaffRole.values())
+            .answers(
+                TimelineJson.class,
+                call -> timeline(call, gateway.timelines()::read, gateway.bank())),
         Route.of("POST /v1/runs/{run}/cancel", "Cancels a run that this bank started.", OPERATOR)
             .answers(Run.class, this::cancel),
         Route.of("GET /v1/snapshots", "Lists snapshots, newest first.", StaffRole.values())
@@ -125,6 +147,14 @@ public record RunApi(Gateway gateway, RunFinder runs) {
 
   private RunList list(Call call) {
     return new RunList(runs.summaries(call.page(gateway.history().listed(call.pageEnd()))));
+  }
+
+  private TimelineJson timeline(Call call, LongFunction<LeaderReply> read, @Nullable String bank) {
+    try {
+      return TimelineJson.of(read.apply(RunFinder.id(runs.named(call))), bank);
+    } catch (Refusal e) {
+      throw Problem.notFound(String.valueOf(e.getMessage()));
+    }
   }
 
   private Snapshots snapshots(Call call) {
