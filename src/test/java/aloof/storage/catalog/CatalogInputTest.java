@@ -26,11 +26,15 @@ class CatalogInputTest {
         try {
           // CatalogService lets nobody send these.
           if (!command.hasPresent()
+              && !command.hasBatch()
               && !(command.hasSchema()
                   && command.getSchema().getKindCase() == SchemaChange.KindCase.KIND_NOT_SET)
               && command.getKindCase() != CatalogCommand.KindCase.KIND_NOT_SET) {
             catalog.apply(i, command.toByteString());
             applied++;
+            var twice = CatalogCommand.newBuilder();
+            twice.getBatchBuilder().addCommands(command).addCommands(command);
+            catalog.apply(i, twice.build().toByteString());
           }
         } catch (Refusal _) {
           // That is an answer.
