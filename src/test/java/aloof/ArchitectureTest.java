@@ -101,8 +101,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheRpcPackageUsesGrpc() {
-    onlyIn("rpc", "io.grpc..");
+  void onlyTheRpcPackageUsesNetty() {
+    onlyIn("rpc", "io.netty..");
   }
 
   @Test

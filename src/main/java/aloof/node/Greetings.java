@@ -25,7 +25,7 @@ record Greetings(Placement placement, Network network, Scheduler scheduler) {
     }
   }
 
-  /** Has the code of gRPC and TLS compiled, which a first run in a large bank would wait for. */
+  /** Has the code of calls and TLS compiled, which a first run in a large bank would wait for. */
   void toItself(String self, BooleanSupplier inTheWay) {
     for (int burst = 0; burst < BURSTS && !inTheWay.getAsBoolean(); burst++) {
       Stream.generate(() -> greet(self)).limit(CALLS_A_BURST).toList().forEach(scheduler::join);

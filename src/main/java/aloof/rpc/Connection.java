@@ -1,55 +1,34 @@
 package aloof.rpc;
 
-import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
-import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /**
- * What every socket gets beneath gRPC: its byte count, its peer's name, a watch for silence, and an
- * end as soon as either side's certificate is outdated.
+ * What every socket gets beneath TLS: its byte count, its peer's name, and an end as soon as either
+ * side's certificate is outdated.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-  static final List<Thread> LOOP_THREADS = new CopyOnWriteArrayList<>();
+  /** Beyond this, what is to be sent waits in the {@link Outbox}, where it takes no more memory. */
+  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(32 << 10, 64 << 10);
 
-  /** All sockets of a process share a few threads, and a one-core machine has just one. */
-  static final EventLoopGroup LOOPS =
-      new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          Connection::loopThread,
-          NioIoHandler.newFactory());
+  /** Each arena keeps the buffers of its largest burst, and Netty's default is two a core. */
+  private static final ByteBufAllocator BUFFERS =
+      new PooledByteBufAllocator(true, 1, 2, 8192, 8, 256, 64, true);
 
-  static final LoopClock CLOCK = new LoopClock(LOOPS);
+  private static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(512, 2048, 256 << 10);
 
-  /** Runs handlers and callbacks, which may block. */
-  static final Executor CALLS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("call-", 0).factory());
-
-  /** Fixed, since gRPC would otherwise tune it with a ping after nearly every small message. */
-  static final int WINDOW_BYTES = 8 << 20;
-
-  /**
-   * With Netty's default, a large message goes through all of TLS and a system call each 32 KiB.
-   */
-  private static final WriteBufferWaterMark WRITE_BATCH =
-      new WriteBufferWaterMark(128 << 10, 512 << 10);
-
-  static {
-    // Netty would take a stack trace for one buffer in 128, which a large load pays for.
-    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-  }
-
-  private final Meter meter = new Meter();
+  private final Meter meter;
   private final Traffic traffic;
   private final Credentials credentials;
   private volatile Caller peer = Traffic.STRANGER;
@@ -58,21 +37,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Read before the handshake, so it is never newer than the one that the peer gets. */
   private final KeyChain presented;
 
-  private Connection(Traffic traffic, Credentials credentials) {
+  private Connection(Meter meter, Traffic traffic, Credentials credentials) {
+    this.meter = meter;
     this.traffic = traffic;
     this.credentials = credentials;
     presented = credentials.own();
   }
 
-  /** Equips a new socket, before gRPC adds its own handlers, and returns the socket's meter. */
-  static Meter equip(Channel socket, Traffic traffic, Credentials credentials) {
-    Connection connection = new Connection(traffic, credentials);
-    socket.config().setWriteBufferWaterMark(WRITE_BATCH);
-    socket.pipeline().addFirst(connection.meter, new SilenceWatch(), connection);
-    return connection.meter;
+  /** Equips a new socket, which TLS and a wire then follow. */
+  static void equip(Channel socket, Meter meter, Traffic traffic, Credentials credentials) {
+    socket
+        .config()
+        .setAllocator(BUFFERS)
+        .setWriteBufferWaterMark(UNSENT)
+        .setRecvByteBufAllocator(READS);
+    // An idle connection to a machine that has gone would otherwise stay for good.
+    socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    socket.pipeline().addLast(meter, new Connection(meter, traffic, credentials));
   }
 
-  /** Closes a socket beneath gRPC, which would wait for its streams to end. */
+  /** The certificates of the peer of a finished handshake. */
+  static List<X509Certificate> chainOf(Channel socket) {
+    return Credentials.chainOf(socket.pipeline().get(SslHandler.class).engine().getSession());
+  }
+
+  /** Closes a socket beneath TLS, which would wait to take its leave. From any thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail in a way that matters.
   static void cut(Channel socket) {
     ChannelHandlerContext beneath = socket.pipeline().context(Connection.class);
@@ -87,14 +76,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     super.channelActive(context);
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    super.channelRead(context, message);
-    if (peer.equals(Traffic.STRANGER)) {
-      SslHandler tls = context.pipeline().get(SslHandler.class);
-      if (tls != null && tls.handshakeFuture().isSuccess()) {
-        watch(context.channel(), Credentials.chainOf(tls.engine().getSession()));
-      }
+  /** Takes up the watch over a socket whose handshake has ended. */
+  static void identify(Channel socket) {
+    if (socket.isActive()) {
+      socket.pipeline().get(Connection.class).watch(socket, chainOf(socket));
     }
   }
 
@@ -122,12 +107,5 @@ final class Connection extends ChannelInboundHandlerAdapter {
     traffic.closed(meter);
     unwatch.run();
     super.channelInactive(context);
-  }
-
-  private static Thread loopThread(Runnable loop) {
-    Thread thread =
-        Thread.ofPlatform().daemon().name("socket-" + LOOP_THREADS.size()).unstarted(loop);
-    LOOP_THREADS.add(thread);
-    return thread;
   }
 }

@@ -188,9 +188,9 @@ public final class Credentials {
         : Optional.empty();
   }
 
-  void see(List<X509Certificate> chain) {
+  void see(Caller peer, List<X509Certificate> chain) {
     if (withdrawn(chain).isEmpty()) {
-      seen.put(Subject.of(chain.getFirst()).caller(), new Seen(chain, Instant.now()));
+      seen.put(peer, new Seen(chain, Instant.now()));
     }
   }
 

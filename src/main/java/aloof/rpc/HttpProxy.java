@@ -1,12 +1,9 @@
 package aloof.rpc;
 
 import com.google.common.net.HostAndPort;
-import io.grpc.HttpConnectProxiedSocketAddress;
-import io.grpc.ProxiedSocketAddress;
-import java.net.InetAddress;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.proxy.HttpProxyHandler;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -88,16 +85,14 @@ public final class HttpProxy {
     }
   }
 
-  /** The proxy resolves the target's name, which a machine behind one often can't. */
-  ProxiedSocketAddress to(SocketAddress target) throws UnknownHostException {
-    var proxied =
-        HttpConnectProxiedSocketAddress.newBuilder()
-            .setProxyAddress(
-                new InetSocketAddress(InetAddress.getByName(address.getHost()), address.getPort()))
-            .setTargetAddress((InetSocketAddress) target);
-    synchronized (this) {
-      login.ifPresent(own -> proxied.setUsername(own.user()).setPassword(own.password()));
-    }
-    return proxied.build();
+  HostAndPort address() {
+    return address;
+  }
+
+  /** Opens a tunnel through the proxy, at one of its addresses. */
+  synchronized ChannelHandler handler(InetSocketAddress at) {
+    return login
+        .map(own -> new HttpProxyHandler(at, own.user(), own.password()))
+        .orElseGet(() -> new HttpProxyHandler(at));
   }
 }

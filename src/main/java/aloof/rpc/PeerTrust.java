@@ -27,7 +27,7 @@ final class PeerTrust extends X509ExtendedTrustManager {
       if (!admitted.test(peer)) {
         throw new CertificateException(peer.name() + " is not admitted here.");
       }
-      credentials.see(chain);
+      credentials.see(peer, chain);
       // A failed handshake can't say why. A command of this site is told at each call instead.
       if (!peer.role().serves() && credentials.trust().everVouchedFor(chain)) {
         return;

@@ -1,86 +1,74 @@
 package aloof.rpc;
 
-import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
-import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
-import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
-import java.net.SocketTimeoutException;
-import java.util.concurrent.Future;
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a socket that has been silent for five seconds while something waits on it. gRPC's own
- * client keepalive can't be set below ten seconds.
+ * Closes a connection that has been silent for five seconds while it is in use. Meanwhile each end
+ * sends something every second, from the socket's thread, however busy its handlers are.
  *
- * <p>After a second of silence it sends an empty HTTP/2 SETTINGS frame, which the peer's socket
- * thread must acknowledge however busy its handlers are. (gRPC keeps PING frames for itself.) An
- * end that only receives sends the frame too, because on a slow line the sender's own frame waits
- * behind its data. Silence is counted in ticks of this process, not by the clock, so a pause of our
- * own never condemns a peer. An idle connection is left alone and costs nothing.
+ * <p>Silence is counted in ticks of this process, not by the clock, so a pause of our own never
+ * condemns a peer. An idle connection is left alone, and all of a loop share one timer.
  */
-final class SilenceWatch extends ChannelDuplexHandler {
+final class SilenceWatch {
   private static final long TICK_MILLIS = 500;
-  private static final int TICKS_TO_PROBE = 2;
   private static final int TICKS_TO_CLOSE = 10;
 
+  /** A peer that has begun its handshake may have hundreds of certificates to check before ours. */
+  private static final int TICKS_TO_GREET = 40;
+
+  /** Each set is for its loop's thread alone. */
+  private static final Map<EventLoop, Set<SilenceWatch>> OF_LOOP = new ConcurrentHashMap<>();
+
+  private final Wire wire;
+  private Traffic.Bytes before = new Traffic.Bytes(0, 0);
   private int silentTicks;
-  private int ticksSinceWrite;
-  private @Nullable Future<?> ticker;
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) throws Exception {
-    ticker =
-        context
-            .executor()
-            .scheduleWithFixedDelay(
-                () -> tick(context), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-    super.channelActive(context);
+  SilenceWatch(Wire wire) {
+    this.wire = wire;
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    silentTicks = 0;
-    super.channelRead(context, message);
+  void start() {
+    neighbors().add(this);
   }
 
-  @Override
-  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
-      throws Exception {
-    // TLS writes an empty buffer at every flush.
-    if (((ByteBuf) message).isReadable()) {
-      ticksSinceWrite = 0;
-    }
-    super.write(context, message, promise);
+  void stop() {
+    neighbors().remove(this);
   }
 
-  @Override
-  public void channelInactive(ChannelHandlerContext context) throws Exception {
-    if (ticker != null) {
-      ticker.cancel(false);
-    }
-    super.channelInactive(context);
+  private Set<SilenceWatch> neighbors() {
+    return OF_LOOP.computeIfAbsent(
+        wire.loop(),
+        loop -> {
+          Set<SilenceWatch> all = new HashSet<>();
+          var _ =
+              loop.scheduleWithFixedDelay(
+                  () -> List.copyOf(all).forEach(SilenceWatch::tick),
+                  TICK_MILLIS,
+                  TICK_MILLIS,
+                  TimeUnit.MILLISECONDS);
+          return all;
+        });
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed probe shows as more silence.
-  private void tick(ChannelHandlerContext context) {
-    Http2ConnectionHandler http2 = context.pipeline().get(Http2ConnectionHandler.class);
-    boolean greeted = http2 != null && http2.decoder().prefaceReceived();
-    if (greeted && http2.connection().numActiveStreams() == 0) {
+  private void tick() {
+    if (wire.isWelcomed() && !wire.isInUse()) {
       silentTicks = 0;
       return;
     }
-    silentTicks++;
-    ticksSinceWrite++;
-    if (silentTicks >= TICKS_TO_CLOSE) {
-      context.fireExceptionCaught(new SocketTimeoutException("silent for 5 s"));
-      context.close();
-    } else if (greeted && (silentTicks == TICKS_TO_PROBE || ticksSinceWrite > TICKS_TO_PROBE)) {
-      ChannelHandlerContext framing = context.pipeline().context(http2);
-      http2.encoder().writeSettings(framing, new Http2Settings(), framing.newPromise());
-      framing.flush();
+    Traffic.Bytes now = wire.meter.bytes();
+    silentTicks = now.received() == before.received() && wire.isReading() ? silentTicks + 1 : 0;
+    int allowed = wire.isWelcomed() || now.received() == 0 ? TICKS_TO_CLOSE : TICKS_TO_GREET;
+    if (silentTicks >= allowed) {
+      wire.close(Failure.noAnswer("silent for " + allowed * TICK_MILLIS / 1000 + " s"));
+    } else if (wire.isWelcomed() && now.sent() == before.sent()) {
+      wire.beat();
     }
+    before = now;
   }
 }

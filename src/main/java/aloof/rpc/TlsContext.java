@@ -1,29 +1,26 @@
 package aloof.rpc;
 
 import com.google.common.net.InetAddresses;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolNegotiator;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.SNIHostName;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSessionContext;
 
 /**
  * Mutual TLS 1.3 with whichever key the credentials hold at the time. A new key gets a new context,
  * so that no session from before it can be resumed.
  */
-final class TlsContext extends SslContext {
+final class TlsContext {
   private record Built(KeyChain own, SslContext context) {}
 
-  private final Credentials credentials;
+  final Credentials credentials;
   private final boolean client;
   private final Predicate<Caller> admitted;
   private Built built;
@@ -43,8 +40,9 @@ final class TlsContext extends SslContext {
     try {
       return new Built(
           own,
-          GrpcSslContexts.configure(builder)
+          builder
               .protocols("TLSv1.3")
+              .endpointIdentificationAlgorithm(null)
               .trustManager(credentials.trustManager(admitted))
               .build());
     } catch (SSLException e) {
@@ -59,41 +57,44 @@ final class TlsContext extends SslContext {
     return built.context();
   }
 
-  @Override
-  public SSLEngine newEngine(ByteBufAllocator allocator) {
-    return current().newEngine(allocator);
+  /** Its first answer shows that this process lives, and so waits behind no other's certificate. */
+  SslHandler toClient(Channel socket, Meter meter) {
+    return watched(
+        socket,
+        current()
+            .newHandler(
+                socket.alloc(),
+                task -> {
+                  if (meter.bytes().sent() == 0) {
+                    task.run();
+                  } else {
+                    Loops.HANDSHAKES.execute(task);
+                  }
+                }));
   }
 
   /** Firewalls admit by the server's name. Netty sends it only if it has a dot. */
-  @Override
-  public SSLEngine newEngine(ByteBufAllocator allocator, String host, int port) {
-    SSLEngine engine = current().newEngine(allocator, host, port);
-    if (!InetAddresses.isUriInetAddress(host)) {
-      SSLParameters parameters = engine.getSSLParameters();
+  SslHandler toServer(Channel socket, String host, int port) {
+    SslHandler tls = current().newHandler(socket.alloc(), host, port, Loops.HANDSHAKES);
+    if (!InetAddresses.isInetAddress(host)) {
+      SSLParameters parameters = tls.engine().getSSLParameters();
       parameters.setServerNames(List.of(new SNIHostName(host)));
-      engine.setSSLParameters(parameters);
+      tls.engine().setSSLParameters(parameters);
     }
-    return engine;
+    return watched(socket, tls);
   }
 
-  @Override
-  public boolean isClient() {
-    return client;
-  }
-
-  @Override
-  public List<String> cipherSuites() {
-    return current().cipherSuites();
-  }
-
-  @Override
-  @SuppressWarnings("deprecation") // Netty's base class and gRPC still ask for it.
-  public ApplicationProtocolNegotiator applicationProtocolNegotiator() {
-    return current().applicationProtocolNegotiator();
-  }
-
-  @Override
-  public SSLSessionContext sessionContext() {
-    return current().sessionContext();
+  private static SslHandler watched(Channel socket, SslHandler tls) {
+    // SilenceWatch ends a handshake that hangs, and not by the clock.
+    tls.setHandshakeTimeoutMillis(0);
+    var _ =
+        tls.handshakeFuture()
+            .addListener(
+                done -> {
+                  if (done.isSuccess()) {
+                    Connection.identify(socket);
+                  }
+                });
+    return tls;
   }
 }

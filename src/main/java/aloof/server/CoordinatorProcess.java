@@ -5,9 +5,9 @@ import aloof.raft.ratis.BackupService;
 import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Authority;
 import aloof.rpc.Dialer;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
+import aloof.rpc.TlsNetwork;
 import aloof.server.monitoring.Monitor;
 import aloof.server.monitoring.StatusService;
 import aloof.server.process.ProcessContext;
@@ -32,7 +32,7 @@ public final class CoordinatorProcess {
   public static void start(Path configFile, @Nullable Path data) {
     ProcessContext context = new ProcessContext(configFile, data, List.of(Role.COORDINATOR));
     context.require(context.config.getBanksCount() > 0, "banks");
-    Usage usage = UsageSampler.start(GrpcNetwork::socketThreads);
+    Usage usage = UsageSampler.start(TlsNetwork::socketThreads);
     SeatKeeper keeper = new SeatKeeper(context, seat -> duties(context, seat, usage));
     Monitor.start(context, keeper::lacking, keeper::addTo);
     context.listen();

@@ -18,9 +18,9 @@ import aloof.raft.ratis.BackupService;
 import aloof.rpc.Caller;
 import aloof.rpc.Dialer;
 import aloof.rpc.Endpoint;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
+import aloof.rpc.TlsNetwork;
 import aloof.server.monitoring.Monitor;
 import aloof.server.monitoring.StatusService;
 import aloof.server.process.Configs;
@@ -303,7 +303,7 @@ public final class NodeProcess {
             context.network,
             store.watch(context.endpoint),
             context.scheduler);
-    node.recorder().measureWith(UsageSampler.start(GrpcNetwork::socketThreads));
+    node.recorder().measureWith(UsageSampler.start(TlsNetwork::socketThreads));
     context.scheduler.start("warm-up", node::warmUp);
     return node;
   }

@@ -9,7 +9,7 @@ import aloof.proto.CatalogUpdate;
 import aloof.proto.ProcessConfig;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcEndpoint;
+import aloof.rpc.TlsEndpoint;
 import aloof.rpc.Traffic;
 import aloof.server.process.Configs;
 import aloof.server.process.ProcessFiles;
@@ -36,7 +36,7 @@ class BacktestOutOfReachTest {
             FORECAST
                 + "The scores have no long tail: use features that set records apart, a smaller top or a higher cap.");
     try (TestCluster cluster = TestCluster.start(dir, 1, 1);
-        GrpcEndpoint gateway = replaceGateway(cluster)) {
+        TlsEndpoint gateway = replaceGateway(cluster)) {
       gateway.serve(
           BacktestClient.BACKTEST,
           (_, _) -> BacktestReply.newBuilder().setDone(true).setOutOfReach(reason).build());
@@ -61,7 +61,7 @@ class BacktestOutOfReachTest {
     assertTrue(Backtest.outOfReach(FORECAST + advice).endsWith(". " + advice));
   }
 
-  private static GrpcEndpoint replaceGateway(TestCluster cluster) {
+  private static TlsEndpoint replaceGateway(TestCluster cluster) {
     cluster.kill(NODE);
     Path file = cluster.local().layout().config(NODE);
     ProcessConfig config = Configs.read(file, ProcessConfig.getDefaultInstance());
@@ -73,7 +73,6 @@ class BacktestOutOfReachTest {
             files.path(config.getAuthorities()),
             List.of());
     var address = HostAndPort.fromString(cluster.folder().followGateways(BANK).get().getFirst());
-    return new GrpcEndpoint(
-        keys, CopyId.FIRST, address.getHost(), address.getPort(), new Traffic());
+    return new TlsEndpoint(keys, CopyId.FIRST, address.getHost(), address.getPort(), new Traffic());
   }
 }

@@ -58,8 +58,8 @@ class TrustTest {
   }
 
   private int serve(Credentials credentials) {
-    GrpcEndpoint endpoint =
-        opened.keep(new GrpcEndpoint(credentials, CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
+    TlsEndpoint endpoint =
+        opened.keep(new TlsEndpoint(credentials, CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
     endpoint.serve(ECHO, (_, request) -> request);
     endpoint.accept(STREAM, link -> link::send);
     endpoint.start();
@@ -80,7 +80,7 @@ class TrustTest {
   }
 
   /** A link that has carried a message, or has closed. */
-  private Link<StringValue> open(GrpcNetwork network, String address) {
+  private Link<StringValue> open(TlsNetwork network, String address) {
     var echoed = new CompletableFuture<StringValue>();
     Link<StringValue> link = network.open(address, STREAM, echoed::complete);
     link.send(TEXT);
@@ -120,7 +120,7 @@ class TrustTest {
       Credentials hub = holder(consortium, HUB);
       Credentials gateway = holder(north, GATEWAY);
       String address = "127.0.0.1:" + serve(hub);
-      GrpcNetwork network = opened.keep(TestKeys.network(gateway));
+      TlsNetwork network = opened.keep(TestKeys.network(gateway));
       Link<StringValue> link = open(network, address);
       assertFalse(link.closed().isDone());
       if (gatewayRevoked) {
@@ -161,7 +161,7 @@ class TrustTest {
     Authority third = second.successor();
     Credentials node = holder(third, NODE);
     int port = serve(node);
-    List<GrpcNetwork> peers =
+    List<TlsNetwork> peers =
         List.of(north, second, third).stream()
             .map(issuer -> opened.keep(TestKeys.network(holder(issuer, GATEWAY))))
             .toList();
@@ -204,9 +204,9 @@ class TrustTest {
     HostAndPort address = HostAndPort.fromString(proxy.address());
     var right = new HttpProxy.Login(ConnectProxy.USER, ConnectProxy.PASSWORD);
     var login = new HttpProxy(address, () -> Optional.of(right));
-    GrpcNetwork network =
+    TlsNetwork network =
         opened.keep(
-            new GrpcNetwork(
+            new TlsNetwork(
                 holder(north, GATEWAY),
                 CopyId.FIRST,
                 CopyId.FIRST,
@@ -221,7 +221,7 @@ class TrustTest {
     var stored = new AtomicReference<>(new HttpProxy.Login(ConnectProxy.USER, "outdated"));
     var stranger =
         opened.keep(
-            new GrpcNetwork(
+            new TlsNetwork(
                 holder(north, GATEWAY),
                 CopyId.FIRST,
                 CopyId.FIRST,

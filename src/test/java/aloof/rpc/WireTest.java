@@ -11,16 +11,8 @@ import aloof.task.ThreadScheduler;
 import aloof.testing.Eventually;
 import aloof.testing.Relay;
 import aloof.testing.TestKeys;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.StringValue;
-import io.grpc.CallOptions;
-import io.grpc.Grpc;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor.MethodType;
-import io.grpc.StatusRuntimeException;
-import io.grpc.TlsChannelCredentials;
-import io.grpc.stub.ClientCalls;
-import io.grpc.stub.MetadataUtils;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +44,13 @@ class WireTest {
     return issuer.credentials(new Caller(role, bank, "some-" + role), consortium, north, south);
   }
 
-  private GrpcNetwork network(Authority issuer, Role role, String bank) {
+  private TlsNetwork network(Authority issuer, Role role, String bank) {
     return opened.keep(TestKeys.network(holder(issuer, role, bank)));
   }
 
-  private GrpcEndpoint endpoint(Credentials credentials, int port) {
-    GrpcEndpoint endpoint =
-        opened.keep(new GrpcEndpoint(credentials, CopyId.FIRST, "127.0.0.1", port, served));
+  private TlsEndpoint endpoint(Credentials credentials, int port) {
+    TlsEndpoint endpoint =
+        opened.keep(new TlsEndpoint(credentials, CopyId.FIRST, "127.0.0.1", port, served));
     endpoint.serve(ECHO, (caller, request) -> StringValue.of(answer(caller, request.getValue())));
     endpoint.accept(
         STREAM,
@@ -119,9 +111,9 @@ class WireTest {
   @Test
   void aCallOrALinkThatIsMeantForAnotherCopyIsRefused() {
     CopyId other = CopyId.random();
-    GrpcNetwork stray =
+    TlsNetwork stray =
         opened.keep(
-            new GrpcNetwork(
+            new TlsNetwork(
                 holder(north, Role.GATEWAY, "north"), other, other, Map.of(), null, new Traffic()));
     String said = assertThrows(Unavailable.class, () -> call(stray, node(), "who")).getMessage();
     assertTrue(said.contains("aloof copy --bank north --use first"), said);
@@ -141,10 +133,10 @@ class WireTest {
       assertThrows(Unavailable.class, () -> call(network(forger, Role.NODE, "north"), node, "who"));
     }
     assertThrows(
-        StatusRuntimeException.class,
+        Unavailable.class,
         () -> rawCall(holder(south, Role.NODE, "south"), node, Protocol.VERSION));
     assertThrows(
-        StatusRuntimeException.class,
+        Unavailable.class,
         () -> rawCall(holder(consortium, Role.OPERATOR, ""), node, Protocol.VERSION));
     assertEquals(
         "NODE of north", rawCall(holder(north, Role.NODE, "north"), node, Protocol.VERSION));
@@ -158,7 +150,7 @@ class WireTest {
         Unavailable.class, () -> call(network(south, Role.OPERATOR, ""), coordinator, "who"));
     var refused =
         assertThrows(
-            StatusRuntimeException.class,
+            Refusal.class,
             () -> rawCall(holder(south, Role.GATEWAY, "south"), coordinator, Protocol.VERSION));
     assertTrue(refused.getMessage().contains("may not call"), refused.getMessage());
     assertEquals("OPERATOR of ", call(network(consortium, Role.OPERATOR, ""), coordinator, "who"));
@@ -177,42 +169,36 @@ class WireTest {
   void anotherWireVersionIsRefusedByName() {
     var refused =
         assertThrows(
-            StatusRuntimeException.class,
-            () -> rawCall(holder(north, Role.NODE, "north"), node(), "99"));
+            Unavailable.class, () -> rawCall(holder(north, Role.NODE, "north"), node(), "99"));
     assertTrue(
         refused.getMessage().contains("version " + Protocol.VERSION + " and some-NODE speaks 99"));
   }
 
-  /** A plain gRPC client that believes any member and claims the given version. */
-  private static String rawCall(Credentials credentials, String address, String version) {
-
-    Metadata headers = new Metadata();
-    headers.put(Protocol.VERSION_HEADER, version);
-    ManagedChannel channel =
-        Grpc.newChannelBuilder(
-                address,
-                TlsChannelCredentials.newBuilder()
-                    .keyManager(TestKeys.of(credentials))
-                    .trustManager(credentials.trustManager(_ -> true))
-                    .build())
-            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-            .build();
+  /** A client that believes any member and claims the given version. */
+  private String rawCall(Credentials credentials, String address, String version) {
+    Dial dial =
+        new Dial(
+            address,
+            HostAndPort.fromString(address),
+            null,
+            new TlsContext(credentials, true, _ -> true),
+            new Traffic(),
+            new Hello(version, "", Hello.CALLS),
+            _ -> {});
+    Route route = new Route(Loops.SOCKETS.next(), dial::start, _ -> {});
+    var call = new Calling.Call<>(address, ECHO, StringValue.of("who"), PATIENCE);
+    route.loop.execute(() -> route.send(call));
     try {
-      return ClientCalls.blockingUnaryCall(
-              channel,
-              Protocol.descriptor(ECHO, MethodType.UNARY),
-              CallOptions.DEFAULT,
-              StringValue.of("who"))
-          .getValue();
+      return scheduler.join(call.reply).getValue();
     } finally {
-      channel.shutdownNow();
+      route.loop.execute(() -> route.close(Failure.unavailable("")));
     }
   }
 
   @Test
   void reachesAPeerAgainAfterItRestarts() {
     Credentials credentials = holder(north, Role.NODE, "north");
-    GrpcEndpoint first = endpoint(credentials, 0);
+    TlsEndpoint first = endpoint(credentials, 0);
     int port = first.port();
     String node = "127.0.0.1:" + port;
     Network peer = network(north, Role.NODE, "north");
@@ -228,7 +214,7 @@ class WireTest {
   @Test
   void aSlowCallIsNoSilenceAndOutlivesTheHandlerThatMadeIt() {
     Network peer = network(north, Role.NODE, "north");
-    GrpcEndpoint endpoint = endpoint(holder(north, Role.NODE, "north"), 0);
+    TlsEndpoint endpoint = endpoint(holder(north, Role.NODE, "north"), 0);
     String node = "127.0.0.1:" + endpoint.port();
     var begin = new Method<>("begin", TEXT, TEXT, Set.of(Role.NODE));
     var inner = new CompletableFuture<CompletableFuture<StringValue>>();
@@ -257,7 +243,7 @@ class WireTest {
     Credentials gateway = holder(north, Role.GATEWAY, "north");
     var network =
         opened.keep(
-            new GrpcNetwork(
+            new TlsNetwork(
                 gateway,
                 CopyId.FIRST,
                 CopyId.FIRST,
@@ -290,7 +276,7 @@ class WireTest {
 
   @Test
   void aSuspendedEndpointEndsWhatWaitsAndTellsCallersWhy() {
-    GrpcEndpoint endpoint = endpoint(holder(north, Role.NODE, "north"), 0);
+    TlsEndpoint endpoint = endpoint(holder(north, Role.NODE, "north"), 0);
     var arrived = new CompletableFuture<Void>();
     var hung = new Method<>("hung", TEXT, TEXT, ECHO.callers());
     endpoint.serve(
@@ -317,7 +303,7 @@ class WireTest {
   void aSuspendedNetworkKeepsNoLinkAndMakesNoCall() {
     String node = node();
     String coordinator = "127.0.0.1:" + coordinatorPort();
-    GrpcNetwork gateway = network(north, Role.GATEWAY, "north");
+    TlsNetwork gateway = network(north, Role.GATEWAY, "north");
     gateway.open(coordinator, STREAM, _ -> {}).send(TEXT);
     Link<StringValue> far = scheduler.join(accepted);
 
@@ -354,7 +340,7 @@ class WireTest {
   @Test
   void aClosedPortIsKnownAsSuchUntilItOpensAgain() {
     Credentials node = holder(north, Role.NODE, "north");
-    GrpcEndpoint first = endpoint(node, 0);
+    TlsEndpoint first = endpoint(node, 0);
     int port = first.port();
     String address = "127.0.0.1:" + port;
     Network peer = network(north, Role.GATEWAY, "north");

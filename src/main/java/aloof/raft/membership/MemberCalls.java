@@ -171,7 +171,10 @@ public final class MemberCalls {
   }
 
   private <R extends Message> Method<RaftCall, R> method(Call<R> call) {
-    return new Method<>(
-        call.name(), RaftCall.getDefaultInstance(), call.reply(), Set.of(config.role()));
+    Method<RaftCall, R> method =
+        new Method<>(
+            call.name(), RaftCall.getDefaultInstance(), call.reply(), Set.of(config.role()));
+    // Bulk files would fill the socket that heartbeats need.
+    return call.equals(FETCH) ? method : method.forRaft();
   }
 }

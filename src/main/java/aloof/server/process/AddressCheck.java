@@ -4,9 +4,9 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.raft.membership.Member;
 import aloof.rpc.Endpoint;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
+import aloof.rpc.TlsNetwork;
 import aloof.task.Scheduler;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
@@ -30,15 +30,14 @@ final class AddressCheck {
           Set.of(Role.NODE, Role.GATEWAY, Role.COORDINATOR));
 
   private final Member self;
-  private final Supplier<GrpcNetwork> networks;
+  private final Supplier<TlsNetwork> networks;
   private final Scheduler scheduler;
   private final Int64Value id;
 
   /**
    * @param networks makes one for each call, so that no connection stays and counts as traffic
    */
-  AddressCheck(
-      Member self, Supplier<GrpcNetwork> networks, Endpoint endpoint, Scheduler scheduler) {
+  AddressCheck(Member self, Supplier<TlsNetwork> networks, Endpoint endpoint, Scheduler scheduler) {
     this.self = self;
     this.networks = networks;
     this.scheduler = scheduler;
@@ -71,7 +70,7 @@ final class AddressCheck {
   }
 
   private Optional<Int64Value> ask() {
-    try (GrpcNetwork network = networks.get()) {
+    try (TlsNetwork network = networks.get()) {
       return Optional.of(
           scheduler.join(
               network.call(self.address(), IDENTIFY, Empty.getDefaultInstance(), TIMEOUT)));

@@ -13,11 +13,11 @@ import aloof.proto.Seating;
 import aloof.raft.membership.Seats;
 import aloof.rpc.Credentials;
 import aloof.rpc.Dialer;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.KeyChain;
 import aloof.rpc.Link;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.rpc.TlsNetwork;
 import aloof.rpc.Traffic;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
@@ -257,7 +257,7 @@ public final class Doctor {
 
   private void peers(Credentials credentials) {
     try (var scheduler = new ThreadScheduler();
-        GrpcNetwork network = files.network(credentials, new Traffic())) {
+        TlsNetwork network = files.network(credentials, new Traffic())) {
       Seats seats =
           new Seats(
               ProcessContext.site(config), ProcessContext.seatingFile(data).read(), _ -> true);

@@ -15,8 +15,6 @@ public final class Logs {
       java.util.logging.SimpleFormatter.format = %1$tF %1$tT.%1$tL %4$s %3$s: %5$s%6$s%n
       .level = WARNING
       aloof.level = INFO
-      # It prints a stack trace for every reply whose caller has left.
-      io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler.level = SEVERE
       """;
 
   private Logs() {}

@@ -16,9 +16,9 @@ import aloof.raft.membership.Seats;
 import aloof.rpc.Caller;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcEndpoint;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Role;
+import aloof.rpc.TlsEndpoint;
+import aloof.rpc.TlsNetwork;
 import aloof.rpc.Traffic;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Iterables;
@@ -53,8 +53,8 @@ public final class ProcessContext {
   public final TrustKeeper trust;
   public final Traffic traffic = new Traffic();
   public final ThreadScheduler scheduler = new ThreadScheduler();
-  public final GrpcNetwork network;
-  public final GrpcEndpoint endpoint;
+  public final TlsNetwork network;
+  public final TlsEndpoint endpoint;
   public final DiskWatch disk;
   public final RaftFolder raft;
   public final Seats seats;
@@ -97,7 +97,7 @@ public final class ProcessContext {
     copy = Configs.copy(config);
     DataFolder.join(data, config);
     network = files.network(credentials, traffic);
-    endpoint = new GrpcEndpoint(credentials, copy, config.getListenHost(), port, traffic);
+    endpoint = new TlsEndpoint(credentials, copy, config.getListenHost(), port, traffic);
     endpoint.serve(DataFolder.WAS_USED, (_, _) -> BoolValue.of(used));
     disk =
         new DiskWatch(

@@ -5,9 +5,9 @@ import aloof.proto.CertificateReport.Certificate;
 import aloof.proto.ProcessConfig;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.HttpProxy;
 import aloof.rpc.Pem;
+import aloof.rpc.TlsNetwork;
 import aloof.rpc.Traffic;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -101,8 +101,8 @@ public record ProcessFiles(Path file, ProcessConfig config) {
     }
   }
 
-  GrpcNetwork network(Credentials credentials, Traffic traffic) {
-    return new GrpcNetwork(
+  TlsNetwork network(Credentials credentials, Traffic traffic) {
+    return new TlsNetwork(
         credentials,
         Configs.copy(config),
         config.getLedgerCopy().isEmpty() ? null : CopyId.parse(config.getLedgerCopy()),

@@ -15,10 +15,10 @@ import aloof.raft.membership.Seats;
 import aloof.rpc.Caller;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Pem;
+import aloof.rpc.TlsNetwork;
 import aloof.rpc.Traffic;
 import aloof.rpc.Trust;
 import aloof.server.process.Configs;
@@ -359,7 +359,7 @@ public final class ClusterFolder implements AutoCloseable {
 
   FolderNetwork networkFor(Credentials credentials, String site) {
     var network =
-        new GrpcNetwork(
+        new TlsNetwork(
             credentials,
             copy(site),
             null,

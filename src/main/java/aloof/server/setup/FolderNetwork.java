@@ -6,9 +6,9 @@ import aloof.proto.TrustNote;
 import aloof.proto.TrustReply;
 import aloof.proto.TrustRequest;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.rpc.TlsNetwork;
 import aloof.server.process.TrustKeeper;
 import aloof.task.Scheduler;
 import com.google.common.util.concurrent.RateLimiter;
@@ -29,7 +29,7 @@ import java.util.function.Supplier;
  * member.
  */
 final class FolderNetwork implements Network, AutoCloseable {
-  private final GrpcNetwork network;
+  private final TlsNetwork network;
   private final Credentials credentials;
   private final FolderPaths layout;
   private final Supplier<List<String>> members;
@@ -38,7 +38,7 @@ final class FolderNetwork implements Network, AutoCloseable {
   private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
 
   FolderNetwork(
-      GrpcNetwork network,
+      TlsNetwork network,
       Credentials credentials,
       FolderPaths layout,
       Supplier<List<String>> members,

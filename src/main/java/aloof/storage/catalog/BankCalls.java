@@ -70,6 +70,11 @@ public final class BankCalls {
   private static final Set<Role> STAFF = Set.of(Role.GATEWAY, Role.CLIENT);
   private static final Set<Role> NODES = Set.of(Role.NODE, Role.GATEWAY);
 
+  /** Enough to share a read of the log. Each may be building a reply of megabytes. */
+  private static final int READS_AT_ONCE = 16;
+
+  private static final int PUTS_AT_ONCE = 64;
+
   // Served by the catalog's members. CatalogService says who may send which command.
   public static final Method<CatalogCommand, CatalogReply> COMMAND =
       method(
@@ -79,10 +84,12 @@ public final class BankCalls {
           andBackup(ALL));
   public static final Method<CatalogQuery, CatalogUpdate> QUERY =
       method(
-          "Query",
-          CatalogQuery.getDefaultInstance(),
-          CatalogUpdate.getDefaultInstance(),
-          andBackup(ALL));
+              "Query",
+              CatalogQuery.getDefaultInstance(),
+              CatalogUpdate.getDefaultInstance(),
+              andBackup(ALL))
+          .inLanes(query -> query.getLatest() ? 1 : 0)
+          .atOnce(READS_AT_ONCE);
 
   /** Only the revision and the {@link Catalog#life}, as far as that member has got. */
   public static final Method<BankVoid, CatalogHead> REVISION =
@@ -90,22 +97,27 @@ public final class BankCalls {
 
   public static final Method<NodeHeartbeat, NodeHeartbeatReply> HEARTBEAT =
       method(
-          "Heartbeat",
-          NodeHeartbeat.getDefaultInstance(),
-          NodeHeartbeatReply.getDefaultInstance(),
-          NODES);
+              "Heartbeat",
+              NodeHeartbeat.getDefaultInstance(),
+              NodeHeartbeatReply.getDefaultInstance(),
+              NODES)
+          .atOnce(READS_AT_ONCE);
   public static final Method<BankVoid, BankHealth> HEALTH =
-      method("Health", VOID, BankHealth.getDefaultInstance(), ALL);
+      method("Health", VOID, BankHealth.getDefaultInstance(), ALL).atOnce(READS_AT_ONCE);
   public static final Method<LoadsQuery, LoadReceipts> LOADS =
-      method("Loads", LoadsQuery.getDefaultInstance(), LoadReceipts.getDefaultInstance(), ALL);
+      method("Loads", LoadsQuery.getDefaultInstance(), LoadReceipts.getDefaultInstance(), ALL)
+          .atOnce(READS_AT_ONCE);
   public static final Method<ChangesQuery, Changes> CHANGES =
-      method("Changes", ChangesQuery.getDefaultInstance(), Changes.getDefaultInstance(), ALL);
+      method("Changes", ChangesQuery.getDefaultInstance(), Changes.getDefaultInstance(), ALL)
+          .atOnce(READS_AT_ONCE);
   public static final Method<LoadNote, LoadNote> NOTE =
-      method("Note", LoadNote.getDefaultInstance(), LoadNote.getDefaultInstance(), ALL);
+      method("Note", LoadNote.getDefaultInstance(), LoadNote.getDefaultInstance(), ALL)
+          .atOnce(READS_AT_ONCE);
 
   /** Those that begin with the given note's name. */
   public static final Method<LoadNote, NoteNames> NOTE_NAMES =
-      method("NoteNames", LoadNote.getDefaultInstance(), NoteNames.getDefaultInstance(), ALL);
+      method("NoteNames", LoadNote.getDefaultInstance(), NoteNames.getDefaultInstance(), ALL)
+          .atOnce(READS_AT_ONCE);
 
   public static final Method<HoldRequest, BankVoid> HOLD =
       method("Hold", HoldRequest.getDefaultInstance(), VOID, STAFF);
@@ -114,18 +126,29 @@ public final class BankCalls {
   public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, andBackup(ALL));
   public static final Method<RoomRequest, RoomReply> ROOM =
       method(
-          "Room", RoomRequest.getDefaultInstance(), RoomReply.getDefaultInstance(), andBackup(ALL));
+              "Room",
+              RoomRequest.getDefaultInstance(),
+              RoomReply.getDefaultInstance(),
+              andBackup(ALL))
+          .inLanes(room -> room.getRelayed() ? 1 : 0)
+          .atOnce(READS_AT_ONCE);
+
+  /** One with relays waits for those without, and one without a lease for those that hold room. */
   public static final Method<PutRequest, PutReply> PUT =
-      method("Put", PutRequest.getDefaultInstance(), PutReply.getDefaultInstance(), andBackup(ALL));
+      method("Put", PutRequest.getDefaultInstance(), PutReply.getDefaultInstance(), andBackup(ALL))
+          .inLanes(put -> (put.getRelaysCount() > 0 ? 2 : 0) + (put.getLease() == 0 ? 1 : 0))
+          .atOnce(PUTS_AT_ONCE);
+
   public static final Method<PieceRefs, HeldPieces> HELD =
       method(
           "Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), andBackup(ALL));
   public static final Method<PieceRefs, PieceFiles> FETCH =
       method(
-          "Fetch",
-          PieceRefs.getDefaultInstance(),
-          PieceFiles.getDefaultInstance(),
-          andBackup(NODES));
+              "Fetch",
+              PieceRefs.getDefaultInstance(),
+              PieceFiles.getDefaultInstance(),
+              andBackup(NODES))
+          .atOnce(READS_AT_ONCE / 2);
   public static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);

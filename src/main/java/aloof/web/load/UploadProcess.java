@@ -19,7 +19,7 @@ import aloof.model.Unavailable;
 import aloof.proto.SignedNote;
 import aloof.proto.SignedNotes;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcNetwork;
+import aloof.rpc.TlsNetwork;
 import aloof.rpc.Traffic;
 import aloof.storage.load.BankClient;
 import aloof.task.ThreadScheduler;
@@ -93,7 +93,7 @@ final class UploadProcess {
       boolean spent) {}
 
   /** Connections, and the text of the certificates that they were made with. */
-  private record Connected(GrpcNetwork network, Credentials credentials, String certificates) {}
+  private record Connected(TlsNetwork network, Credentials credentials, String certificates) {}
 
   // Guarded by this.
   private @Nullable Connected connected;
@@ -143,7 +143,7 @@ final class UploadProcess {
   }
 
   private Outcome attempt(Job job) {
-    GrpcNetwork network;
+    TlsNetwork network;
     try {
       network = network(job.identity());
     } catch (Refusal e) {
@@ -168,7 +168,7 @@ final class UploadProcess {
   }
 
   /** The last job's, unless the member's certificate or its authorities have changed since. */
-  private synchronized GrpcNetwork network(WebConfig.Identity self) {
+  private synchronized TlsNetwork network(WebConfig.Identity self) {
     String certificates = text(self.certificate()) + text(self.authorities());
     if (connected != null && !connected.certificates().equals(certificates)) {
       connected.network().close();
@@ -179,7 +179,7 @@ final class UploadProcess {
           Credentials.load(
               self.certificate(), self.key(), self.authorities(), List.copyOf(revocations));
       var network =
-          new GrpcNetwork(credentials, self.copy(), null, self.routes(), null, new Traffic());
+          new TlsNetwork(credentials, self.copy(), null, self.routes(), null, new Traffic());
       connected = new Connected(network, credentials, certificates);
     }
     return connected.network();
@@ -200,7 +200,7 @@ final class UploadProcess {
         .replaceAll(name -> CaseFormat.LOWER_HYPHEN.to(CaseFormat.LOWER_CAMEL, name.group(1)));
   }
 
-  private static Receipt.Json load(Job job, GrpcNetwork network) {
+  private static Receipt.Json load(Job job, TlsNetwork network) {
     Options options = job.options();
     List<String> notes = Collections.synchronizedList(new ArrayList<>());
     try (var scheduler = new ThreadScheduler()) {

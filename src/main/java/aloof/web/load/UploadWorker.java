@@ -46,7 +46,7 @@ final class UploadWorker {
           "--sun-misc-unsafe-memory-access=allow",
           // The launcher explains the rest.
           "-XX:-UsePerfData",
-          "-Dio.grpc.netty.shaded.io.netty.jfr.enabled=false",
+          "-Dio.netty.jfr.enabled=false",
           "-Dkeystore.pkcs12.keyPbeIterationCount=1",
           "-XX:Tier4InvocationThreshold=100000",
           "-XX:Tier4MinInvocationThreshold=12000",

@@ -7,11 +7,11 @@ import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcEndpoint;
-import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
+import aloof.rpc.TlsEndpoint;
+import aloof.rpc.TlsNetwork;
 import aloof.rpc.Traffic;
 import aloof.task.ThreadScheduler;
 import com.google.common.io.Closer;
@@ -32,8 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Times serial commits and reads in a group of three, in one JVM, over gRPC, TLS and real files.
- * Run it with {@code aloof test -Dtest=LogBenchmark}.
+ * Times serial commits and reads in a group of three, in one JVM, over TLS and real files. Run it
+ * with {@code aloof test -Dtest=LogBenchmark}.
  */
 final class LogBenchmark {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -75,13 +75,13 @@ final class LogBenchmark {
     Authority authority = Authority.create("bank");
     Executor later = CompletableFuture.delayedExecutor(roundTripMillis / 2, TimeUnit.MILLISECONDS);
     List<Member> members = new ArrayList<>();
-    List<GrpcEndpoint> endpoints = new ArrayList<>();
+    List<TlsEndpoint> endpoints = new ArrayList<>();
     List<Network> networks = new ArrayList<>();
     for (String name : List.of("a", "b", "c")) {
       Credentials credentials = authority.credentials(new Caller(Role.GATEWAY, "bank", name));
-      GrpcEndpoint endpoint = new GrpcEndpoint(credentials, CopyId.FIRST, "127.0.0.1", 0, traffic);
-      GrpcNetwork network =
-          new GrpcNetwork(credentials, CopyId.FIRST, CopyId.FIRST, Map.of(), null, traffic);
+      TlsEndpoint endpoint = new TlsEndpoint(credentials, CopyId.FIRST, "127.0.0.1", 0, traffic);
+      TlsNetwork network =
+          new TlsNetwork(credentials, CopyId.FIRST, CopyId.FIRST, Map.of(), null, traffic);
       closer.register(endpoint::close);
       closer.register(network::close);
       endpoint.start();

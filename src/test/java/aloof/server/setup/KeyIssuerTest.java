@@ -17,11 +17,11 @@ import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcEndpoint;
 import aloof.rpc.KeyChain;
 import aloof.rpc.Opened;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
+import aloof.rpc.TlsEndpoint;
 import aloof.rpc.Traffic;
 import aloof.server.process.Configs;
 import aloof.server.process.TrustKeeper;
@@ -215,7 +215,7 @@ class KeyIssuerTest {
 
   private String serve(String name, CompletableFuture<List<SignedNote>> notes) {
     Credentials own = keys().authority(BANK).credentials(new Caller(Role.GATEWAY, BANK, name));
-    var endpoint = opened.keep(new GrpcEndpoint(own, CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
+    var endpoint = opened.keep(new TlsEndpoint(own, CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
     endpoint.serve(
         TrustKeeper.EXCHANGE, (_, _) -> TrustReply.newBuilder().addAllNotes(notes.join()).build());
     endpoint.start();

@@ -15,10 +15,10 @@ import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.CopyId;
 import aloof.rpc.Credentials;
-import aloof.rpc.GrpcEndpoint;
 import aloof.rpc.Opened;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
+import aloof.rpc.TlsEndpoint;
 import aloof.rpc.Traffic;
 import aloof.storage.catalog.BankCalls;
 import aloof.testing.Eventually;
@@ -55,7 +55,7 @@ class UploadWorkerTest {
   /** Starts a member that fails each query as given, and returns its address. */
   private String serve(String name, Supplier<RuntimeException> failure) {
     var endpoint =
-        opened.keep(new GrpcEndpoint(machine(name), CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
+        opened.keep(new TlsEndpoint(machine(name), CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
     endpoint.serve(
         BankCalls.QUERY,
         (_, _) -> {
