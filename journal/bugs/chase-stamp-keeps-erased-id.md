@@ -1,6 +1,6 @@
 # A stamp kept an erased id
 
-Open in part. **Found by** a tester, a model, that followed up others' leads.
+**Found by** a tester, a model, that followed up others' leads.
 
 **How it showed.** With `--watermark id`, a piece of stamps had an erased record's own id as its version, for good and also under pseudonyms.
 
@@ -12,6 +12,6 @@ The marker is not the lowest version. A source that later offered the id under a
 
 **Test.** `IdAsVersionTest`.
 
-**What stays.** Stamps of earlier releases, and a version that is a copy of the id under another name. `IdAsVersionTest.norDoesAnErasedIdStayAsItsCopyInAnotherColumn` shows the second, and is expected to fail. A feed's note [had ids too](feed-note-keeps-watermarks.md).
+**What stays.** Stamps of earlier releases. A version that copies the id under another name [was mended later](stamp-keeps-a-copy-of-an-erased-id.md). A feed's note [had ids too](feed-note-keeps-watermarks.md).
 
 Against another column's versions the marker was at first equal too, which [was wrong](clients5-id-stamp-outranks-later-changes.md).

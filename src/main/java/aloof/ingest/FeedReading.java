@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import aloof.ingest.sql.MarkColumn;
 import aloof.ingest.sql.RangeSums;
 import aloof.ingest.sql.SqlTable;
+import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.FeedRanges;
 import aloof.proto.LoadReceipt;
@@ -17,10 +18,12 @@ import aloof.storage.load.PollGrounds;
 import aloof.storage.load.Ruling;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
+import aloof.storage.piece.IdVersions;
 import aloof.storage.piece.Version;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -171,10 +174,19 @@ final class FeedReading implements VersionedLoad.Hearer {
         }
         if (versions[row].compareTo(present) <= 0) {
           newest = Comparators.max(newest, versions[row]);
-          landmarks.see(versions[row]);
+          int at = row;
+          landmarks.see(versions[row], () -> copiesId(versions[at], batch, at));
         }
       }
     }
+  }
+
+  private boolean copiesId(Version version, Batch batch, int row) {
+    RecordId id =
+        batch.textIds() != null
+            ? new RecordId(ByteString.copyFrom(batch.textIds()[row]))
+            : RecordId.of(Objects.requireNonNull(batch.ids())[row]);
+    return IdVersions.copiesId(version, scan.schema(), id);
   }
 
   private final class Survey implements VersionedLoad.Hearer {

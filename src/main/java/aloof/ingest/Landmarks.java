@@ -5,15 +5,22 @@ import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Chooses the versions that a feed's note keeps. No erasure reaches a note, so where versions are
- * ids it gets round numbers from among many rows. A lower number only makes a poll read more.
+ * ids, or any copies one, it gets round numbers from among many rows. A lower number only makes a
+ * poll read more.
  */
 final class Landmarks {
   private static final int AMONG_ROWS = 128;
 
-  private final boolean hides;
+  /**
+   * Lower ids meet a counter of revisions by chance, so such a number in a note names no record.
+   */
+  private static final Version LEAST_COPY = Version.of(10_000);
+
+  private boolean hides;
 
   /** The highest versions that were seen. */
   private final PriorityQueue<Version> top = new PriorityQueue<>();
@@ -22,7 +29,8 @@ final class Landmarks {
     hides = idsAreVersions;
   }
 
-  void see(Version version) {
+  void see(Version version, BooleanSupplier copiesId) {
+    hides = hides || (version.compareTo(LEAST_COPY) >= 0 && copiesId.getAsBoolean());
     if (hides) {
       top.add(version);
       if (top.size() > AMONG_ROWS) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IdAsVersionTest {
@@ -75,13 +76,26 @@ class IdAsVersionTest {
     assertEquals(List.of(List.of(20.0, 2.0)), List.copyOf(bank.records().values()));
   }
 
-  @Test
-  @KnownBug("chase-stamp-keeps-erased-id")
-  void norDoesAnErasedIdStayAsItsCopyInAnotherColumn() throws IOException {
-    load(bank, "seq", "id,seq,a,b\n%d,%d,1,1\n7,7,2,2\n".formatted(ID, ID));
-    bank.delete(ID);
-    bank.endUndoAndCompact();
-    assertFalse(bank.hasOnDisk(Longs.toByteArray(Long.reverseBytes(Version.of(ID).low()))));
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "00, false", "TX-, false", "TX-00, true"})
+  void norDoesAnErasedIdStayAsItsCopyInAnotherColumn(String prefix, boolean pseudonyms)
+      throws IOException {
+    var copying = new TestBank(prefix.isEmpty() ? Scanned.AB : Scanned.TEXT);
+    if (pseudonyms) {
+      copying.client().usePseudonyms(ByteString.copyFrom(new byte[Pseudonyms.KEY_BYTES]));
+    }
+    String row = "id,seq,a,b\n" + prefix + ID + ",%d,1,1\n";
+    load(copying, "seq", row.formatted(ID) + prefix + "7,9,2,2\n");
+    Path ids = Files.writeString(dir.resolve("ids.csv"), "id\n" + prefix + ID + "\n");
+    new Loader(copying.client(), LoadKeys.random(), Listener.SILENT)
+        .files(new InputFiles(List.of(ids)), LoadOptions.DELETE);
+    copying.endUndoAndCompact();
+    assertFalse(copying.hasOnDisk(Longs.toByteArray(Long.reverseBytes(Version.of(ID).low()))));
+
+    // The stamp still rules as that version would.
+    assertEquals(0, load(copying, "seq", row.formatted(ID - 1)).getRows());
+    assertEquals(0, load(copying, "seq", row.formatted(ID)).getRows());
+    assertEquals(1, load(copying, "seq", row.formatted(ID + 1)).getRows());
   }
 
   @Test

@@ -220,7 +220,23 @@ abstract class WatermarkCases {
     database.execute("UPDATE t SET a = 7 WHERE id = 740000003");
     assertEquals(List.of(740_000_003), night());
     assertEquals(List.of(), night());
+    assertNoteIsRound();
+  }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3000})
+  void norDoesThatOfAFeedByCopiesOfIds(int rows) throws SQLException {
+    table("int");
+    insert("SELECT 730000003 + 970 * g, 730000003 + 970 * g FROM " + series(rows));
+    assertEquals(rows, night().size());
+    assertNoteIsRound();
+    insert("(740000003, 740000003)");
+    assertEquals(List.of(740_000_003), night());
+    assertEquals(List.of(), night());
+    assertNoteIsRound();
+  }
+
+  private void assertNoteIsRound() {
     var note = SqlFeed.parse(bank.client().readNote(bank.client().noteNames("feed/1/").getFirst()));
     Stream.concat(
             Stream.of(new BigDecimal(note.getHighest())),

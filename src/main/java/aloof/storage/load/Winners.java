@@ -6,6 +6,7 @@ import aloof.proto.VersionRules;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.IdDigest;
 import aloof.storage.piece.IdKeys;
+import aloof.storage.piece.IdVersions;
 import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.Stamp;
 import java.util.ArrayList;
@@ -52,7 +53,8 @@ final class Winners implements VersionedLoad.Hearer {
     }
     IdDigest id = digests.of(offer.key(), offer.text());
     var stamp = new Stamp(id, offer.version(), offer.content(), feed);
-    stamps.addStamp(idsAreVersions ? stamp.withoutVersion() : stamp, false);
+    boolean namesId = idsAreVersions || IdVersions.copiesId(offer.version(), schema, offer.id());
+    stamps.addStamp(namesId ? stamp.withoutVersion() : stamp, false);
     if (ruling == Ruling.TAKE) {
       take(offer);
     }

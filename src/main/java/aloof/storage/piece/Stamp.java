@@ -2,13 +2,11 @@ package aloof.storage.piece;
 
 import aloof.model.Schema;
 import com.google.common.hash.Hashing;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a versioned load last took for one id. Other loads and expiries leave stamps alone, so a
@@ -38,29 +36,25 @@ public record Stamp(IdDigest id, Version version, long content, int feed) {
   /** Stands for a version that is the id itself. It is past {@link Version#LIMIT}. */
   private static final long OWN_ID = Long.MAX_VALUE;
 
-  private static final Pattern NUMBER = Pattern.compile("-?\\d{1,28}");
-
   static final int BYTES = 36;
   private static final int CHECKED_BYTES = 32;
 
-  /** For a row whose version is its id. All rows of that id have it, so it need not be kept. */
+  /** For a row whose version is its id, or {@link IdVersions copies it}. */
   public Stamp withoutVersion() {
     return new Stamp(id, new Version(OWN_ID, version.isTime() ? 1 : 0), content, feed);
   }
 
   /**
-   * With the version that {@link #withoutVersion} has left out. An id that is no plain number
-   * counts as the offered version.
+   * With the version that {@link #withoutVersion} has left out. An id that was read as a time or in
+   * hex counts as the offered version.
    *
-   * @param ownId the bank's own id, or null if the offered version is that too
+   * @param ofId the id's {@link IdVersions#of number}
    */
-  public Stamp against(Version offered, @Nullable Supplier<String> ownId) {
+  public Stamp against(Version offered, Supplier<Optional<Version>> ofId) {
     if (version.high() != OWN_ID || version.isTime() != offered.isTime()) {
       return this;
     }
-    String text = ownId == null || version.isTime() ? "" : ownId.get().strip();
-    boolean number = NUMBER.matcher(text).matches();
-    return new Stamp(id, number ? Version.of(new BigDecimal(text), false) : offered, content, feed);
+    return new Stamp(id, version.isTime() ? offered : ofId.get().orElse(offered), content, feed);
   }
 
   /** Of the features' names, since the same values under other names are another row. */

@@ -13,6 +13,7 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Ruling;
+import aloof.storage.piece.IdVersions;
 import aloof.storage.piece.KeySearch;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.Stamp;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -184,16 +186,16 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
 
   private static Stamp against(
       Stamp stored, JudgeRequest request, int row, Supplier<Schema> schema) {
-    Supplier<String> ownId =
+    return stored.against(
+        version(request, row),
         () ->
-            schema
-                .get()
-                .format(
+            request.getRules().getIdsAreVersions()
+                ? Optional.empty()
+                : IdVersions.of(
+                    schema.get(),
                     request.getTextsCount() > 0
                         ? new RecordId(request.getTexts(row))
-                        : RecordId.of(request.getKeys(row)));
-    return stored.against(
-        version(request, row), request.getRules().getIdsAreVersions() ? null : ownId);
+                        : RecordId.of(request.getKeys(row))));
   }
 
   private static OfferedIds ids(CatalogView view, JudgeRequest request, IntStream rows) {
