@@ -1,13 +1,9 @@
 package aloof.ingest;
 
-import aloof.ingest.table.BadCell;
-import aloof.ingest.table.NumberText;
 import aloof.ingest.table.Operations;
-import aloof.ingest.table.Values;
 import aloof.model.Schema;
 import aloof.model.Transform;
 import com.google.common.math.Stats;
-import com.google.common.primitives.ImmutableDoubleArray;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -18,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A sample of one column, or of one item of a list column, and the feature that it suggests. */
+/** What one column holds, or one item of a list column, and the feature that it suggests. */
 final class ColumnDraft {
   private static final MathContext SCALE_DIGITS = new MathContext(2);
 
@@ -58,7 +54,7 @@ final class ColumnDraft {
 
   final String name;
   private @Nullable String unknownType;
-  private final ImmutableDoubleArray.Builder numbers = ImmutableDoubleArray.builder();
+  private final ValueSample sample = new ValueSample();
   private long count;
   private long empties;
   private long others;
@@ -74,21 +70,23 @@ final class ColumnDraft {
     unknownType = type;
   }
 
-  void add(@Nullable Object cell, NumberText spelling) {
-    if (Values.isEmpty(cell)) {
-      empties++;
-      return;
-    }
-    try {
-      add(Values.number(cell, spelling));
-    } catch (BadCell _) {
-      others++;
+  /**
+   * Takes a block's cells.
+   *
+   * @param hashes of their rows
+   * @param room for the sample
+   */
+  void add(DraftBlock.Cells cells, long[] hashes, int room) {
+    empties += cells.empties;
+    others += cells.others;
+    for (int row = 0; row < hashes.length; row++) {
+      add(hashes[row], cells.numbers[row], room);
     }
   }
 
-  void add(double value) {
+  void add(long hash, double value, int room) {
     if (Double.isFinite(value)) {
-      numbers.add(value);
+      sample.add(hash, value, room);
       count++;
       whole &= value == Math.rint(value);
       least = Math.min(least, value);
@@ -135,8 +133,14 @@ final class ColumnDraft {
   }
 
   /** Tells {@code findings} what is odd about the column, and what is proposed. */
-  Schema.Feature feature(Consumer<String> findings) {
-    double[] sorted = RoundingNoise.remove(numbers.build().stream().sorted().toArray());
+  Schema.Feature feature(int room, Consumer<String> findings) {
+    double[] sampled = sample.sorted(room);
+    // A flag may be too rare for the sample.
+    if (sampled[0] == sampled[sampled.length - 1]) {
+      sampled[0] = least;
+      sampled[sampled.length - 1] = most;
+    }
+    double[] sorted = RoundingNoise.remove(sampled);
     double low = sorted[0];
     double high = sorted[sorted.length - 1];
 
@@ -164,8 +168,8 @@ final class ColumnDraft {
     }
     long lows = Arrays.stream(sorted).filter(value -> value == low).count();
     long highs = Arrays.stream(sorted).filter(value -> value == high).count();
-    double rarer = Math.min(lows, highs) / (double) count;
-    if (lows + highs == count && rarer < RARE_SHARE) {
+    double rarer = Math.min(lows, highs) / (double) sorted.length;
+    if (lows + highs == sorted.length && rarer < RARE_SHARE) {
       findings.accept(
           "is a rare flag (%s), so its scale is its step. Scaled by its deviation, it could fill the list alone."
               .formatted(percent(rarer)));

@@ -1,52 +1,48 @@
 package aloof.ingest;
 
-import aloof.ingest.table.BadCell;
-import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Declared;
 import aloof.ingest.table.Expected;
 import aloof.ingest.table.IdRule;
-import aloof.ingest.table.Ids;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.NumberText;
+import aloof.ingest.table.Parallel;
 import aloof.ingest.table.ReadOptions;
-import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
-import aloof.ingest.table.Values;
-import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drafts a schema from sample files: their numeric columns, each as its {@link ColumnDraft}
- * suggests. Unlike a load it stores nothing, so it guesses what is not declared, and says so.
+ * Drafts a schema from all rows of some files: their numeric columns, each as its {@link
+ * ColumnDraft} suggests. Unlike a load it stores nothing, so it guesses what is not declared, and
+ * says so.
  */
 public final class SchemaDraft {
   private static final int SAMPLE_ROWS = 200_000;
+  private static final int LEAST_SAMPLE_ROWS = 100;
 
-  /** The sample is held in memory, so a wide one has fewer rows. */
-  private static final long SAMPLE_VALUES = 4_000_000;
+  /** The columns' samples are held in memory, so those of a wide table are smaller. */
+  private static final int SAMPLE_VALUES = 4_000_000;
 
   private final Map<String, ColumnDraft> plain = new LinkedHashMap<>();
   private final List<ColumnDraft> listed = new ArrayList<>();
   private boolean textIds;
   private boolean fromList;
-  private int rows;
-  private int flawedRows;
+  private long flawedRows;
   private @Nullable String firstDoubtedId;
 
   private SchemaDraft() {}
@@ -63,6 +59,7 @@ public final class SchemaDraft {
     if (draft.textIds && draft.firstDoubtedId != null) {
       listener.note("Note: a load will refuse " + draft.firstDoubtedId + ": " + IdRule.DOUBT + ".");
     }
+    int room = draft.room();
     Collection<ColumnDraft> plain = draft.plain.values();
     for (String name : attributes) {
       if (!plain.removeIf(column -> ColumnMap.key(column.name).equals(ColumnMap.key(name)))) {
@@ -77,7 +74,7 @@ public final class SchemaDraft {
             .map(
                 column ->
                     column.feature(
-                        finding -> listener.note("Note: '" + column.name + "' " + finding)))
+                        room, finding -> listener.note("Note: '" + column.name + "' " + finding)))
             .toList();
     noteLeftOut(plain, fromList, listener);
     if (features.isEmpty()) {
@@ -135,8 +132,8 @@ public final class SchemaDraft {
                 null));
     var draft = new SchemaDraft();
     var expected = new Expected(options, false, List.of(), List.of(), List.of(), List.of());
-    for (Iterator<Path> rest = files.iterator(); draft.wantsMore() && rest.hasNext(); ) {
-      try (Table table = Formats.open(rest.next(), expected, options)) {
+    for (Path file : files) {
+      try (Table table = Formats.open(file, expected, options)) {
         draft.read(table, ColumnMap.match(table, List.of(), options), options);
       }
     }
@@ -164,8 +161,10 @@ public final class SchemaDraft {
     return column.objection().isEmpty();
   }
 
-  private boolean wantsMore() {
-    return rows < SAMPLE_ROWS && (long) rows * (plain.size() + listed.size()) < SAMPLE_VALUES;
+  /** For each column's sample. */
+  private int room() {
+    int columns = Math.max(1, plain.size() + listed.size());
+    return Math.clamp(SAMPLE_VALUES / columns, LEAST_SAMPLE_ROWS, SAMPLE_ROWS);
   }
 
   private void read(Table table, ColumnMap layout, ReadOptions options) {
@@ -198,81 +197,36 @@ public final class SchemaDraft {
     List<Integer> numeric =
         wanted.stream().filter(at -> at != layout.id() && at != layout.time()).toList();
     var marks = new DecimalMarks(table, numeric, options.spelling());
-    var idRule = new IdRule(options, table);
-    table
-        .read(wanted)
-        .takeWhile(_ -> wantsMore())
-        .forEachOrdered(
-            block -> {
-              Map<Integer, NumberText> spellings = new HashMap<>(marks.of(block));
-              spellings.putAll(idMarks.of(block));
-              findDoubtedId(table, block, block.cells(layout.id()), idRule);
-              add(
-                  block,
-                  layout.id(),
-                  columns,
-                  list,
-                  at -> spellings.getOrDefault(at, NumberText.UNKNOWN));
-            });
+    var plan = new DraftBlock.Plan(layout.id(), new IdRule(options, table), columns.keySet(), list);
+    Stream<Supplier<DraftBlock>> conversions =
+        table
+            .read(wanted)
+            .map(
+                block -> {
+                  Map<Integer, NumberText> spellings = new HashMap<>(marks.of(block));
+                  spellings.putAll(idMarks.of(block));
+                  return () ->
+                      new DraftBlock(
+                          plan, block, at -> spellings.getOrDefault(at, NumberText.UNKNOWN));
+                });
+    Parallel.map(conversions, Supplier::get).forEachOrdered(block -> add(table, block, columns));
   }
 
-  private void findDoubtedId(Table table, RowBlock block, ColumnCells ids, IdRule rule) {
-    for (int row = 0; firstDoubtedId == null && row < block.rows(); row++) {
-      if (block.flaw(row) == null && ids.get(row) instanceof String id && rule.doubts(id)) {
-        firstDoubtedId = table.name() + ", " + block.place(row);
-      }
+  private void add(Table table, DraftBlock block, Map<Integer, ColumnDraft> columns) {
+    while (listed.size() < block.items.size()) {
+      listed.add(new ColumnDraft("f" + listed.size()));
     }
-  }
-
-  private void add(
-      RowBlock block,
-      int id,
-      Map<Integer, ColumnDraft> columns,
-      int list,
-      IntFunction<NumberText> spelling) {
-    int[] whole = IntStream.range(0, block.rows()).filter(row -> block.flaw(row) == null).toArray();
-    double[] numbers = new double[block.rows()];
+    int room = room();
     columns.forEach(
-        (column, candidate) -> {
-          ColumnCells cells = block.cells(column);
-          cells.numbers(0, numbers.length, numbers, 0, 1);
-          for (int row : whole) {
-            if (Double.isNaN(numbers[row])) {
-              candidate.add(cells.get(row), spelling.apply(column));
-            } else {
-              candidate.add(numbers[row]);
-            }
-          }
-        });
-    ColumnCells ids = block.cells(id);
-    for (int row : whole) {
-      textIds |= needsText(ids.get(row), spelling.apply(id));
-      if (list != ColumnMap.NONE) {
-        Object cell = block.cells(list).get(row);
-        addItems(Values.itemsOrNone(cell), Values.itemSpelling(cell, spelling.apply(list)));
-      }
+        (at, column) ->
+            column.add(Objects.requireNonNull(block.plain.get(at)), block.hashes, room));
+    for (int f = 0; f < block.items.size(); f++) {
+      listed.get(f).add(block.items.get(f), block.hashes, room);
     }
-    rows += block.rows();
-    flawedRows += block.rows() - whole.length;
-  }
-
-  private void addItems(List<?> items, NumberText spelling) {
-    // One past the limit, so that the schema is refused for it.
-    for (int f = 0; f < Math.min(items.size(), Limits.MAX_FEATURES + 1); f++) {
-      if (f == listed.size()) {
-        listed.add(new ColumnDraft("f" + f));
-      }
-      listed.get(f).add(items.get(f), spelling);
-    }
-  }
-
-  /** Leading zeros are part of an id, and an integer would lose them. */
-  private static boolean needsText(@Nullable Object id, NumberText spelling) {
-    try {
-      Ids.integer(id, spelling);
-      return id instanceof String text && text.matches("0\\d+");
-    } catch (BadCell _) {
-      return id != null;
+    textIds |= block.textIds;
+    flawedRows += block.flawedRows;
+    if (firstDoubtedId == null && block.doubtedId != null) {
+      firstDoubtedId = table.name() + ", " + block.doubtedId;
     }
   }
 }

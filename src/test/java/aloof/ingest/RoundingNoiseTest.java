@@ -3,7 +3,6 @@ package aloof.ingest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.ingest.table.NumberText;
 import aloof.model.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +21,8 @@ class RoundingNoiseTest {
 
   private Schema.Feature draft(IntToDoubleFunction value) {
     var column = new ColumnDraft("x");
-    IntStream.range(0, 3000).forEach(row -> column.add(value.applyAsDouble(row), NumberText.POINT));
-    return column.feature(notes::add);
+    IntStream.range(0, 3000).forEach(row -> column.add(row, value.applyAsDouble(row), 3000));
+    return column.feature(3000, notes::add);
   }
 
   /** Books that balance, and shares that add up. */

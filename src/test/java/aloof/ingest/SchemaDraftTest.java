@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,43 @@ class SchemaDraftTest {
     assertTrue(file.contains("{\"name\": \"flag\", \"scale\": 1.0}"), file);
     assertEquals(draft, SchemaFile.read(Files.writeString(dir.resolve("s.json"), file), false));
     assertEquals(List.of(), Scanned.of(draft, dir.resolve("s.csv")).warnings);
+  }
+
+  @Test
+  void theOrderOfALargeSourcesRowsAndFilesDecidesNothing() throws IOException {
+    var random = new Random(1);
+    int rows = 450_000;
+    double[] amounts =
+        DoubleStream.generate(() -> Math.rint(100 * Math.exp(3 + 1.2 * random.nextGaussian())))
+            .limit(rows)
+            .sorted()
+            .toArray();
+    List<String> lines = new ArrayList<>();
+    for (int id = 0; id < rows - 1; id++) {
+      lines.add(Joiner.on(',').join(id, amounts[id] / 100, id % 3, 0));
+    }
+    // One row decides the ids' type, a gap's value and a flag's step.
+    lines.add("last,1e4,,5000");
+    Path folder = Files.createDirectory(dir.resolve("sorted"));
+    withHeader(folder.resolve("1.csv"), lines.subList(0, 250_000));
+    withHeader(folder.resolve("2.csv"), lines.subList(250_000, rows));
+    Collections.shuffle(lines, random);
+    Path shuffled = withHeader(dir.resolve("shuffled.csv"), lines);
+
+    Schema draft = SchemaDraft.of(folder, ReadOptions.DEFAULT, _ -> {});
+    assertEquals(
+        new Schema(
+            List.of(
+                new Schema.Feature("amount", 1.1, new Transform(null, null, true)),
+                new Schema.Feature("gappy", 0.82, new Transform(1.0, null, false)),
+                new Schema.Feature("flag", 10_000)),
+            true),
+        draft);
+    assertEquals(draft, SchemaDraft.of(shuffled, ReadOptions.DEFAULT, _ -> {}));
+  }
+
+  private static Path withHeader(Path file, List<String> lines) throws IOException {
+    return Files.writeString(file, "id,amount,gappy,flag\n" + String.join("\n", lines) + "\n");
   }
 
   @Test
