@@ -151,7 +151,7 @@ public final class Loader {
     return files(input, Path.of(System.getProperty("java.io.tmpdir")), options);
   }
 
-  /** The same, with a folder in which a versioned load sorts its rows. */
+  /** The same, with a folder in which a versioned or very large load sorts its rows. */
   public Receipt files(InputFiles input, Path folder, LoadOptions options) {
     Path rejects = options.rejects();
     if (rejects != null && input.contains(rejects)) {
@@ -214,19 +214,21 @@ public final class Loader {
   }
 
   /** Loads generated rows, with their event times. Progress is in rows. */
-  public Receipt add(Slice.Span rows) {
+  public Receipt add(Slice.Span rows, Path folder) {
     return generated(
         rows,
+        folder,
         false,
         span -> new Batch((int) span.rows(), span.ids(), null, span.values(), null, span.times()));
   }
 
   /** Deletes generated rows by their ids. */
-  public Receipt delete(Slice.Span rows) {
-    return generated(rows, true, span -> Batch.ofIds(span.ids()));
+  public Receipt delete(Slice.Span rows, Path folder) {
+    return generated(rows, folder, true, span -> Batch.ofIds(span.ids()));
   }
 
-  private Receipt generated(Slice.Span rows, boolean delete, Function<Slice.Span, Batch> make) {
+  private Receipt generated(
+      Slice.Span rows, Path folder, boolean delete, Function<Slice.Span, Batch> make) {
     Schema schema = bank.schema();
     if (schema.size() != Generator.FEATURES || schema.textIds()) {
       throw new Refusal("Generated records need a schema of 40 features and integer ids.");
@@ -235,6 +237,7 @@ public final class Loader {
         (delete ? "delete " : "add ") + rows,
         delete,
         schema,
+        folder,
         load -> {
           Parallel.map(rows.split(), make.andThen(batch -> hidden(batch, load.schema())))
               .forEachOrdered(
@@ -281,7 +284,11 @@ public final class Loader {
     LoadOptions options = job.options();
     if (!options.dryRun()) {
       return withLoad(
-          fingerprint, options.delete(), columns.wanted(), load -> fill(load, job, columns));
+          fingerprint,
+          options.delete(),
+          columns.wanted(),
+          job.folder(),
+          load -> fill(load, job, columns));
     }
     Optional<Load> used =
         keys instanceof LoadKeys.Given(String key)
@@ -291,6 +298,7 @@ public final class Loader {
       return dryRun(job, columns);
     }
     try (Load first = used.get()) {
+      first.spoolIn(job.folder());
       first.committed().ifPresent(this::requireStanding);
       Receipt repeat = fill(first, job, columns);
       listener.note("Note: these rows are loaded under this key, so a load would change nothing.");
@@ -619,9 +627,14 @@ public final class Loader {
   }
 
   private Receipt withLoad(
-      String fingerprint, boolean delete, Schema schema, Function<Load, Receipt> work) {
+      String fingerprint,
+      boolean delete,
+      Schema schema,
+      Path folder,
+      Function<Load, Receipt> work) {
     try (LoadKeys.Key key = keys.take(fingerprint);
         Load load = open(key, delete, schema)) {
+      load.spoolIn(folder);
       if (key.isNew()) {
         load.expectNothingStored();
       } else if (load.resumed()) {

@@ -256,7 +256,7 @@ public final class BankNode {
   /** Why this process may not serve at its address, if it may not. */
   public Optional<String> misplaced() {
     return MachineAddresses.objection(
-        follower.view().head().getLayout(),
+        follower.view().placement(),
         BankMachine.newBuilder()
             .setName(name)
             .setAddress(address)

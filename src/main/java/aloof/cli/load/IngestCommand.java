@@ -85,10 +85,10 @@ final class IngestCommand extends LoadCommand {
         loader -> {
           List<Receipt> receipts = new ArrayList<>();
           if (loads) {
-            receipts.add(loader.add(arrivals));
+            receipts.add(loader.add(arrivals, workFolder()));
           }
           if (deletes) {
-            receipts.add(loader.delete(deletions));
+            receipts.add(loader.delete(deletions, workFolder()));
           }
           return receipts;
         });

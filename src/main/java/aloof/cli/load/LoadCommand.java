@@ -132,7 +132,7 @@ abstract class LoadCommand implements Runnable {
   }
 
   /** The temporary folder is often small, or in memory, so it comes second. */
-  private Path workFolder() {
+  Path workFolder() {
     Path own = cluster.dir().resolve(LOADS).resolve(bank);
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     try {

@@ -71,6 +71,7 @@ public final class Bank implements Machines {
     this.config = config;
     this.catalog = catalog;
     this.roster = roster;
+    roster.expect(config.nodes().size());
     this.log = log;
     this.network = network;
     this.scheduler = scheduler;
@@ -311,9 +312,11 @@ public final class Bank implements Machines {
     return BankCalls.solve(network, placement(), BankCalls.BACKTEST, node, request);
   }
 
-  synchronized Placement placement() {
-    placement = placement.update(catalog.head().getLayout());
-    return placement;
+  /** Never waits. If two threads race, the next call mends an older result. */
+  Placement placement() {
+    Placement current = placement.update(catalog.head().getLayout());
+    placement = current;
+    return current;
   }
 
   CatalogResult submit(CatalogCommand.Builder command) {
@@ -371,6 +374,17 @@ public final class Bank implements Machines {
     }
   }
 
+  /** Has the layout spare the machines that it should. */
+  void spareMembers() {
+    BankLayout layout = catalog.head().getLayout();
+    List<Integer> wanted =
+        SparedMembers.wanted(layout.getMachinesList(), layout.getSparedList(), config.members());
+    if (!wanted.equals(layout.getSparedList())) {
+      var spare = CatalogCommand.Spare.newBuilder().addAllMachines(wanted);
+      submit(CatalogCommand.newBuilder().setSpare(spare.setEpoch(layout.getEpoch())));
+    }
+  }
+
   /** Gives a new bank its first layout. Only the first such command has any effect. */
   public CatalogHead found() {
     if (catalog.head().getRevision() == 0) {
@@ -389,6 +403,8 @@ public final class Bank implements Machines {
                       .setAddress(address)
                       .setRack(config.rack(name))
                       .setCopy(config.copy().value()));
+      found.addAllSpared(
+          SparedMembers.wanted(found.getMachinesList(), List.of(), config.members()));
       commit(CatalogCommand.newBuilder().setFound(found));
       log.catchUp(RAFT_TIMEOUT);
     }
@@ -414,7 +430,10 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case BEGIN_COMPACTIONS, END_UNDO, SKIP_TO, BEGIN_RESTORE, FOUND -> FeatureLevel.SECOND;
+      case END_UNDO, SKIP_TO, BEGIN_RESTORE -> FeatureLevel.SECOND;
+      case FOUND ->
+          command.getFound().getSparedCount() > 0 ? FeatureLevel.SEVENTH : FeatureLevel.SECOND;
+      case BEGIN_COMPACTIONS, SPARE -> FeatureLevel.SEVENTH;
       case SCHEMA -> FeatureLevel.SIXTH;
       case BATCH, EXPIRE -> FeatureLevel.SEVENTH;
       case BEGIN, COMMIT, SWAPS -> FeatureLevel.FIFTH;

@@ -11,6 +11,10 @@ import java.util.List;
  * @param bytesPerMachine about what their slices take of each node's heap
  */
 public record BundleBacklog(long loads, long bytesPerMachine) {
+  // With more than this in the catalog, the partitions have fallen behind with taking bundles over.
+  private static final int MOST_LOADS = 1024;
+  private static final long MOST_BYTES_PER_MACHINE = 256 << 20;
+
   public static BundleBacklog of(CatalogHead head) {
     List<PieceRef> bundles = head.getBundlesList();
     long machines =
@@ -21,5 +25,9 @@ public record BundleBacklog(long loads, long bytesPerMachine) {
     return new BundleBacklog(
         bundles.stream().mapToLong(PieceRef::getPosition).distinct().count(),
         PieceLists.bytes(bundles) / Math.max(1, machines));
+  }
+
+  boolean hasRoom() {
+    return loads < MOST_LOADS && bytesPerMachine < MOST_BYTES_PER_MACHINE;
   }
 }

@@ -47,14 +47,16 @@ public final class Catalog implements StateMachine {
   public static final String NAME = "catalog";
   public static final String ABORTED = "The load was aborted and stored nothing. Start it again.";
 
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final int KEPT_EXPIRY_KEYS = 64;
   private static final String RULE_EXPIRY = "snapshot ";
 
   static final Duration LOAD_LIFE = Duration.ofHours(24);
   static final Duration COMPACTION_LIFE = Duration.ofMinutes(10);
 
-  private CatalogHead head = CatalogHead.getDefaultInstance();
+  /** Written under the lock. It is read without, so that no heartbeat waits for a commit. */
+  private volatile CatalogHead head = CatalogHead.getDefaultInstance();
+
   private final PieceTable partitions = new PieceTable();
   private final LoadBook loads = new LoadBook();
   private final PastLives lives = new PastLives();
@@ -107,13 +109,16 @@ public final class Catalog implements StateMachine {
           result.setTicket(
               beginCompaction(
                   WriteTicket.newBuilder().setPartition(command.getBeginCompaction()), now, next));
-      case BEGIN_COMPACTIONS ->
+      case BEGIN_COMPACTIONS -> {
+        if (CompactionQuota.admits(head, command.getMostCompactions(), now)) {
           result.setTicket(
               beginCompaction(
                   WriteTicket.newBuilder()
                       .addAllPartitions(command.getBeginCompactions().getPartitionsList()),
                   now,
                   next));
+        }
+      }
       case COMMIT -> commit(command.getCommit(), now, next, result);
       case ABORT_TICKET -> abort(command, next);
       case SWAP ->
@@ -144,6 +149,7 @@ public final class Catalog implements StateMachine {
       case AGES -> next.setAges(command.getAges());
       case PRESENT -> next.setLayout(MachineAddresses.present(layout, command.getPresent()));
       case AWAY -> next.setLayout(PartitionLayouts.away(layout, command.getAway()));
+      case SPARE -> next.setLayout(PartitionLayouts.spare(layout, command.getSpare()));
       case SKIP_TO -> {
         if (command.getSkipTo() > head.getPosition()) {
           next.setPosition(command.getSkipTo()).setHistory(head.getHistory() + command.getSkipTo());
@@ -178,6 +184,7 @@ public final class Catalog implements StateMachine {
           .setLayout(
               PartitionLayouts.found(
                   found.getMachinesList(),
+                  found.getSparedList(),
                   Math.max(PartitionLayouts.LEAST_A_MACHINE, found.getPartitionsAMachine())));
       partitions.found(next.getLayout().getPartitions());
     }
@@ -501,7 +508,7 @@ public final class Catalog implements StateMachine {
     return list.stream().filter(wanted).toList();
   }
 
-  synchronized CatalogHead head() {
+  CatalogHead head() {
     return head;
   }
 
@@ -644,7 +651,11 @@ public final class Catalog implements StateMachine {
   }
 
   @Override
-  public synchronized ByteString save() {
+  public ByteString save() {
+    return saved().toByteString();
+  }
+
+  private synchronized SavedCatalog saved() {
     var saved =
         SavedCatalog.newBuilder()
             .setFormat(FORMAT)
@@ -652,7 +663,7 @@ public final class Catalog implements StateMachine {
             .addAllPastLives(lives.all())
             .addAllPartitions(partitions.all());
     loads.save(saved);
-    return saved.build().toByteString();
+    return saved.build();
   }
 
   @Override

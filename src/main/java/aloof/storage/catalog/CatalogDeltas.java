@@ -4,8 +4,12 @@ import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.PartitionPieces;
+import aloof.proto.PieceRef;
+import aloof.proto.WriteTicket;
+import aloof.storage.piece.IdKeys;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -16,11 +20,15 @@ import java.util.Objects;
 public final class CatalogDeltas {
   private CatalogDeltas() {}
 
-  /** Has a query say which layout its caller knows. */
+  /** Has a query say which head its caller knows. */
   public static CatalogQuery knowing(CatalogHead head, CatalogQuery.Builder query) {
     return query
         .setKnownLife(Catalog.life(head))
         .setKnownEpoch(head.getLayout().getEpoch())
+        .setKnownRevision(head.getRevision())
+        .setKnownPosition(head.getPosition())
+        .setKnownBundles(checksum(head.getBundlesList()))
+        .setKnownTicket(head.getLastTicket())
         .build();
   }
 
@@ -37,11 +45,20 @@ public final class CatalogDeltas {
   }
 
   static CatalogUpdate shorten(CatalogUpdate.Builder update, CatalogQuery query) {
+    if (!query.getWithWrites()) {
+      update.setTakesBundles(BundleBacklog.of(update.getHead()).hasRoom());
+      update.getHeadBuilder().clearBundles().clearOpenTickets().clearAges();
+    }
     if (query.getKnownLife() != Catalog.life(update.getHead())) {
       return update.build();
     }
     if (query.getKnownEpoch() == update.getHead().getLayout().getEpoch()) {
       update.getHeadBuilder().clearLayout();
+    }
+    if (query.getKnownRevision() > 0
+        && query.getKnownRevision() <= update.getHead().getRevision()) {
+      shortenBundles(update, query);
+      shortenTickets(update, query);
     }
     Map<Integer, PartitionPieces> known =
         Maps.uniqueIndex(query.getKnownList(), PartitionPieces::getPartition);
@@ -50,6 +67,37 @@ public final class CatalogDeltas {
       update.setPartitions(i, after(Objects.requireNonNull(known.get(list.getPartition())), list));
     }
     return update.build();
+  }
+
+  /** Bundles come at the newest position, and go only once all partitions have spread them. */
+  private static void shortenBundles(CatalogUpdate.Builder update, CatalogQuery query) {
+    List<PieceRef> all = update.getHead().getBundlesList();
+    int known = (int) all.stream().filter(b -> b.getPosition() <= query.getKnownPosition()).count();
+    if (checksum(all.subList(0, known)) == query.getKnownBundles()) {
+      update.setAddsBundles(true);
+      update.getHeadBuilder().clearBundles().addAllBundles(all.subList(known, all.size()));
+    }
+  }
+
+  private static long checksum(List<PieceRef> bundles) {
+    long sum = 0;
+    for (PieceRef bundle : bundles) {
+      sum += IdKeys.mix(bundle.getPosition() << 32 ^ bundle.getDigest().hashCode());
+    }
+    return sum;
+  }
+
+  /** A ticket never reopens, so the caller has each open one up to its last. */
+  private static void shortenTickets(CatalogUpdate.Builder update, CatalogQuery query) {
+    List<WriteTicket> open = update.getHead().getOpenTicketsList();
+    CatalogHead.Builder head = update.getHeadBuilder().clearOpenTickets().clearAges();
+    for (WriteTicket ticket : open) {
+      if (ticket.getNumber() <= query.getKnownTicket()) {
+        update.addKeptTickets(ticket.getNumber());
+      } else {
+        head.addOpenTickets(ticket);
+      }
+    }
   }
 
   /**
@@ -72,9 +120,30 @@ public final class CatalogDeltas {
         .build();
   }
 
-  /** The whole head, given the one that the query was {@link #knowing}. */
-  public static CatalogHead whole(CatalogHead known, CatalogHead answer) {
-    return answer.hasLayout() ? answer : answer.toBuilder().setLayout(known.getLayout()).build();
+  /**
+   * The whole head, given the one that the query was {@link #knowing}. It may lack the ages of
+   * writes and the renewals of tickets, which only members use.
+   */
+  public static CatalogHead whole(CatalogHead known, CatalogUpdate update) {
+    CatalogHead answer = update.getHead();
+    CatalogHead.Builder head = answer.toBuilder();
+    if (!answer.hasLayout()) {
+      head.setLayout(known.getLayout());
+    }
+    if (update.getAddsBundles()) {
+      head.clearBundles()
+          .addAllBundles(known.getBundlesList())
+          .addAllBundles(answer.getBundlesList());
+    }
+    Map<Long, WriteTicket> tickets =
+        Maps.uniqueIndex(known.getOpenTicketsList(), WriteTicket::getNumber);
+    head.clearOpenTickets();
+    for (long number : update.getKeptTicketsList()) {
+      // A node deletes the pieces of a ticket that it takes for ended, so none may go missing.
+      head.addOpenTickets(
+          tickets.getOrDefault(number, WriteTicket.newBuilder().setNumber(number).build()));
+    }
+    return head.addAllOpenTickets(answer.getOpenTicketsList()).build();
   }
 
   /** The whole list, given the one that was {@link #known}. */

@@ -2,7 +2,6 @@ package aloof.storage.catalog;
 
 import static aloof.model.Limits.COPIES;
 
-import aloof.proto.BankHealth;
 import aloof.proto.BankLayout;
 import aloof.proto.BankMachine;
 import aloof.proto.BankMachine.State;
@@ -78,6 +77,7 @@ public final class CatalogLeader {
         bank.submit(CatalogCommand.newBuilder().setPresent(node));
       }
     }
+    bank.spareMembers();
     replaceUnfit(placement);
     if (timer.olderThan(UNDO_TIME.plus(UNDO_SLACK)) > 0) {
       bank.submit(CatalogCommand.newBuilder().setEndUndo(timer.olderThan(UNDO_TIME) + 1));
@@ -99,10 +99,11 @@ public final class CatalogLeader {
     if (down.isEmpty() || active.size() <= COPIES || 3 * down.size() > active.size() + 1) {
       return;
     }
-    BankHealth health = bank.health();
-    long share = health.getBytes() * COPIES / active.size();
-    Duration grace = LEAST_GRACE.plusSeconds(share / GRACE_BYTES_PER_SECOND);
+    long bytes =
+        catalog.partitions().stream().mapToLong(p -> PieceLists.bytes(p.getPiecesList())).sum();
+    Duration copying = Duration.ofSeconds(bytes * COPIES / active.size() / GRACE_BYTES_PER_SECOND);
     for (String node : down) {
+      Duration grace = roster.scaled(LEAST_GRACE).plus(copying);
       Duration outage = roster.unfitFor(node).orElse(Duration.ZERO);
       if (outage.compareTo(grace) > 0 || outage.compareTo(MOST_GRACE) > 0) {
         String fault = roster.isUp(node) ? " has a failing disk." : " is silent.";

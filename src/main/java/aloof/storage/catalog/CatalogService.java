@@ -1,6 +1,7 @@
 package aloof.storage.catalog;
 
 import aloof.model.Refusal;
+import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
@@ -163,6 +164,7 @@ public final class CatalogService {
               RETIRE_SNAPSHOT,
               PRESENT,
               AWAY,
+              SPARE,
               AGES,
               BATCH,
               KIND_NOT_SET ->
@@ -187,6 +189,13 @@ public final class CatalogService {
     }
     if (command.hasKeepMillis()) {
       signed.setBy(caller.name());
+    }
+    if (command.hasBeginCompactions()) {
+      // Most of those who must wait learn it without a write to the log.
+      if (!CompactionQuota.admits(catalog.head(), scheduler.now().toEpochMilli())) {
+        return CatalogReply.getDefaultInstance();
+      }
+      signed.setMostCompactions(CompactionQuota.most(catalog.head()));
     }
     CatalogResult result = commands.ask(signed.build());
     if (result.hasRefusal()) {
@@ -232,28 +241,32 @@ public final class CatalogService {
       catchUp.run();
     }
     CatalogUpdate.Builder update = catalog.update(query);
-    update.addAllDown(roster.down(update.getHead().getLayout().getMachinesList()));
+    update.addAllDown(roster.summary(update.getHead().getLayout()).down());
     return CatalogDeltas.shorten(update, query);
   }
 
   private NodeHeartbeatReply heartbeat(Caller caller, NodeHeartbeat beat) {
     CatalogHead head = catalog.head();
     if (caller.name().equals(self)) {
-      roster.expect(head.getLayout().getMachinesCount());
+      // Until the founding, the nodes beat at the pace of the bank that their configs name.
+      if (head.getRevision() > 0) {
+        roster.expect(head.getLayout().getMachinesCount());
+      }
       roster.tick();
     }
     // A process at another address is answered all the same, and so learns why it may not serve.
-    if (MachineAddresses.objection(head.getLayout(), Roster.sender(caller.name(), beat))
-        .isEmpty()) {
+    BankMachine sender = Roster.sender(caller.name(), beat);
+    if (MachineAddresses.objection(bank.placement(), sender).isEmpty()) {
       roster.hear(caller.name(), beat);
     }
+    Roster.Summary summary = roster.summary(head.getLayout());
     return NodeHeartbeatReply.newBuilder()
         .setCurrent(log.voting() && log.leader().isPresent())
         .setHistory(head.getHistory())
         .setRevision(head.getRevision())
-        .addAllDown(roster.down(head.getLayout().getMachinesList()))
-        .addAllFull(roster.full())
-        .addAllSlow(roster.slowAddresses())
+        .addAllDown(summary.down())
+        .addAllFull(summary.full())
+        .addAllSlow(summary.slow())
         .build();
   }
 }

@@ -6,8 +6,11 @@ import aloof.proto.NodeReport;
 import aloof.proto.PartitionPieces;
 import aloof.proto.PartitionReport;
 import aloof.proto.PieceRef;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,10 +47,22 @@ public final class CopyCount {
       Set<Integer> lacks = lacking.get(partition);
       return lacks != null && !lacks.contains(piece);
     }
+
+    /** Whether it has each piece, as far as that is clear without a look at them. */
+    boolean hasAll(int partition, Collection<Detour> detours) {
+      return Set.of().equals(lacking.get(partition))
+          && !unread.contains(partition)
+          && detours.stream().allMatch(detour -> detour.getRevision() <= revision);
+    }
   }
 
   private final Placement placement;
-  private final List<Witness> running = new ArrayList<>();
+
+  /** By the machine's place in the layout. */
+  private final Map<Integer, Witness> running = new HashMap<>();
+
+  /** By partition, those that have compared it with their disks. */
+  private final ListMultimap<Integer, Witness> reporting = ArrayListMultimap.create();
 
   /** The machines come in the layout's order. */
   CopyCount(Placement placement, List<MachineHealth> machines, Predicate<MachineHealth> runs) {
@@ -64,8 +79,10 @@ public final class CopyCount {
             lacking.put(partition.getPartition(), Set.copyOf(partition.getLackingList()));
           }
         }
-        running.add(
-            new Witness(i, machine.getName(), machine.getReport().getRevision(), lacking, unread));
+        var witness =
+            new Witness(i, machine.getName(), machine.getReport().getRevision(), lacking, unread);
+        running.put(i, witness);
+        lacking.keySet().forEach(partition -> reporting.put(partition, witness));
       }
     }
   }
@@ -85,7 +102,7 @@ public final class CopyCount {
   private boolean isLost(PartitionPieces list, PieceRef ref) {
     int partition = list.getPartition();
     long holdersWithout =
-        running.stream()
+        reporting.get(partition).stream()
             .filter(m -> placement.holds(m.name, partition))
             .filter(
                 m ->
@@ -106,14 +123,13 @@ public final class CopyCount {
     int partition = list.getPartition();
     Map<Integer, Detour> detours = new HashMap<>();
     list.getDetoursList().forEach(detour -> detours.put(detour.getPiece(), detour));
-    List<Witness> involved =
-        running.stream()
-            .filter(
-                m ->
-                    m.lacking.containsKey(partition)
-                        || detours.values().stream()
-                            .anyMatch(d -> d.getMachinesList().contains(m.index)))
-            .toList();
+    List<Witness> involved = new ArrayList<>(reporting.get(partition));
+    detours.values().stream()
+        .flatMap(detour -> detour.getMachinesList().stream())
+        .distinct()
+        .flatMap(index -> Stream.ofNullable(running.get(index)))
+        .filter(machine -> !machine.lacking.containsKey(partition))
+        .forEach(involved::add);
     List<Witness> holders =
         involved.stream().filter(m -> placement.holds(m.name, partition)).toList();
     return new Copies(
@@ -131,6 +147,9 @@ public final class CopyCount {
     BitSet places = new BitSet();
     machines.forEach(machine -> places.set(place.applyAsInt(machine)));
     int fewest = places.cardinality();
+    if (machines.stream().allMatch(m -> m.hasAll(list.getPartition(), detours.values()))) {
+      return fewest;
+    }
     for (PieceRef ref : list.getPiecesList()) {
       int piece = PieceLists.fingerprint(ref);
       Detour detour = detours.get(piece);

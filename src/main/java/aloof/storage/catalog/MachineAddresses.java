@@ -4,6 +4,7 @@ import aloof.model.Refusal;
 import aloof.proto.BankLayout;
 import aloof.proto.BankMachine;
 import aloof.proto.BankMachine.State;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,8 +22,19 @@ public final class MachineAddresses {
   }
 
   /** Why a process that describes itself so may not serve, if it may not. */
-  public static Optional<String> objection(BankLayout layout, BankMachine node) {
-    for (BankMachine known : layout.getMachinesList()) {
+  public static Optional<String> objection(Placement placement, BankMachine node) {
+    // No two are registered at one address, so the usual caller costs no search.
+    return placement
+            .machine(node.getName())
+            .filter(known -> isRegistered(known, node.getCopy()))
+            .filter(known -> known.getAddress().equals(node.getAddress()))
+            .isPresent()
+        ? Optional.empty()
+        : objection(placement.machines(), node);
+  }
+
+  private static Optional<String> objection(List<BankMachine> machines, BankMachine node) {
+    for (BankMachine known : machines) {
       if (isRegistered(known, node.getCopy())
           && known.getName().equals(node.getName())
               != known.getAddress().equals(node.getAddress())) {
@@ -50,7 +62,7 @@ public final class MachineAddresses {
             .build();
     boolean refused =
         node.hasCopy()
-            ? objection(layout, node).isPresent()
+            ? objection(layout.getMachinesList(), node).isPresent()
             : node.getOldRank() < known.getOldRank()
                 && !node.getAddress().equals(known.getAddress());
     if (refused || now.equals(known)) {

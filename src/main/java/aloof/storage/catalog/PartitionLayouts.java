@@ -4,8 +4,10 @@ import static aloof.model.Limits.COPIES;
 
 import aloof.model.Refusal;
 import aloof.proto.BankLayout;
+import aloof.proto.BankLayoutOrBuilder;
 import aloof.proto.BankMachine;
 import aloof.proto.BankMachine.State;
+import aloof.proto.CatalogCommand;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,21 +25,32 @@ final class PartitionLayouts {
    * first choice have different second choices, as far as machines and racks allow.
    */
   static BankLayout found(List<BankMachine> machines, int partitionsAMachine) {
-    int count = machines.size();
+    return found(machines, List.of(), partitionsAMachine);
+  }
+
+  /** The same where some machines are spared. */
+  static BankLayout found(
+      List<BankMachine> machines, List<Integer> spared, int partitionsAMachine) {
+    var layout = BankLayout.newBuilder().setEpoch(1).addAllMachines(machines).addAllSpared(spared);
+    List<Integer> serving = serving(layout);
+    int count = serving.size();
     int partitions = partitionsAMachine * count;
     int[] homes = new int[Math.min(COPIES, count) * partitions];
     for (int i = 0; i < homes.length; i++) {
       int copy = i / partitions;
       int turn = i % partitions / count;
       int offset = copy == 0 ? 0 : 1 + (turn + (copy - 1) * ((count - 1) / 2)) % (count - 1);
-      homes[i] = (i + offset) % count;
+      homes[i] = serving.get((i + offset) % count);
     }
-    return rebalance(
-        BankLayout.newBuilder()
-            .setEpoch(1)
-            .addAllMachines(machines)
-            .setPartitions(partitions)
-            .addAllHomes(Ints.asList(homes)));
+    return rebalance(layout.setPartitions(partitions).addAllHomes(Ints.asList(homes)));
+  }
+
+  /** No change if the layout is no longer the one that the command was chosen for. */
+  static BankLayout spare(BankLayout layout, CatalogCommand.Spare spare) {
+    BankLayout.Builder next = next(layout).clearSpared().addAllSpared(spare.getMachinesList());
+    return spare.getEpoch() == layout.getEpoch() && serving(next).size() >= COPIES
+        ? rebalance(next)
+        : layout;
   }
 
   /** The same machines with another number of partitions. Only for a bank without records. */
@@ -59,7 +72,7 @@ final class PartitionLayouts {
     if (layout.getMachines(index).getState() == State.RETIRED) {
       return layout;
     }
-    if (serving(layout.getMachinesList()).size() <= COPIES) {
+    if (serving(layout).size() <= COPIES) {
       throw tooFewWithout(name);
     }
     return rebalance(withState(layout, index, State.RETIRED));
@@ -93,8 +106,8 @@ final class PartitionLayouts {
    * serving machines, moving few partitions.
    */
   static BankLayout rebalance(BankLayout.Builder layout) {
-    List<Integer> serving = serving(layout.getMachinesList());
-    Racks racks = new Racks(layout.getMachinesList());
+    List<Integer> serving = serving(layout);
+    Racks racks = new Racks(layout);
     int partitions = layout.getPartitions();
     int[] old = layout.getHomesList().stream().mapToInt(Integer::intValue).toArray();
     int[] homes = new int[Math.min(COPIES, serving.size()) * partitions];
@@ -175,9 +188,11 @@ final class PartitionLayouts {
     return false;
   }
 
-  static List<Integer> serving(List<BankMachine> machines) {
-    return IntStream.range(0, machines.size())
-        .filter(index -> machines.get(index).getState() != State.RETIRED)
+  /** The machines that share the partitions. */
+  static List<Integer> serving(BankLayoutOrBuilder layout) {
+    return IntStream.range(0, layout.getMachinesCount())
+        .filter(index -> layout.getMachines(index).getState() != State.RETIRED)
+        .filter(index -> !layout.getSparedList().contains(index))
         .boxed()
         .toList();
   }

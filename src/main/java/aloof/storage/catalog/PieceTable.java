@@ -28,6 +28,15 @@ final class PieceTable {
   /** A detour matters only until the nodes' next reports. */
   private static final int KEPT_DETOURS = 8;
 
+  /** What was written, by partition. */
+  private record Parts(Map<Integer, List<PieceRef>> pieces, Map<Integer, List<Detour>> detours) {
+    Parts(CatalogCommand.Written written) {
+      this(
+          PieceLists.byPartition(written.getPiecesList()),
+          written.getDetoursList().stream().collect(Collectors.groupingBy(Detour::getPartition)));
+    }
+  }
+
   private final List<PartitionPieces> partitions = new ArrayList<>();
 
   List<PartitionPieces> all() {
@@ -63,8 +72,9 @@ final class PieceTable {
 
   /** Lists a load's pieces at the next head's position. */
   void add(CatalogCommand.Written written, CatalogHead.Builder next) {
-    for (int partition : PieceLists.byPartition(written.getPiecesList()).keySet()) {
-      list(partitions.get(partition).toBuilder(), written, next.getPosition(), next);
+    var parts = new Parts(written);
+    for (int partition : parts.pieces().keySet()) {
+      list(partitions.get(partition).toBuilder(), parts, next.getPosition(), next);
     }
   }
 
@@ -78,6 +88,7 @@ final class PieceTable {
         throw new Refusal("The partition changed during its compaction.");
       }
     }
+    var parts = new Parts(swaps.getWritten());
     for (CatalogCommand.Swap swap : swaps.getSwapsList()) {
       var partition = without(swap.getPartition(), swap.getInputsList());
       erase(partition, swap.getErasuresList());
@@ -85,7 +96,7 @@ final class PieceTable {
           .setCompactions(partition.getCompactions() + 1)
           .setSpreadThrough(Math.max(partition.getSpreadThrough(), swap.getSpreadThrough()))
           .setCompactedThrough(Math.max(partition.getCompactedThrough(), swap.getPosition()));
-      list(partition, swaps.getWritten(), swap.getPosition(), next);
+      list(partition, parts, swap.getPosition(), next);
     }
     dropSpreadBundles(next);
   }
@@ -148,24 +159,17 @@ final class PieceTable {
   }
 
   private void list(
-      PartitionPieces.Builder partition,
-      CatalogCommand.Written written,
-      long position,
-      CatalogHead.Builder next) {
+      PartitionPieces.Builder partition, Parts written, long position, CatalogHead.Builder next) {
     partition.setRevision(next.getRevision());
-    for (PieceRef piece : written.getPiecesList()) {
-      if (piece.getPartition() == partition.getPartition()) {
-        PieceRef listed = piece.toBuilder().setPosition(position).build();
-        partition.addPieces(listed);
-        if (listed.getBundle()) {
-          next.addBundles(listed);
-        }
+    for (PieceRef piece : written.pieces().getOrDefault(partition.getPartition(), List.of())) {
+      PieceRef listed = piece.toBuilder().setPosition(position).build();
+      partition.addPieces(listed);
+      if (listed.getBundle()) {
+        next.addBundles(listed);
       }
     }
-    for (Detour detour : written.getDetoursList()) {
-      if (detour.getPartition() == partition.getPartition()) {
-        partition.addDetours(detour.toBuilder().setRevision(next.getRevision()));
-      }
+    for (Detour detour : written.detours().getOrDefault(partition.getPartition(), List.of())) {
+      partition.addDetours(detour.toBuilder().setRevision(next.getRevision()));
       if (partition.getDetoursCount() > KEPT_DETOURS) {
         partition.removeDetours(0);
       }

@@ -2,6 +2,7 @@ package aloof.storage.catalog;
 
 import static aloof.model.Limits.COPIES;
 
+import aloof.proto.BankLayoutOrBuilder;
 import aloof.proto.BankMachine;
 import aloof.proto.MachineHealth;
 import com.google.common.collect.HashMultiset;
@@ -24,12 +25,13 @@ public final class Racks {
   private final int[] domains;
   private final Optional<String> obstacle;
 
-  Racks(List<BankMachine> machines) {
+  Racks(BankLayoutOrBuilder layout) {
+    List<BankMachine> machines = layout.getMachinesList();
     List<String> racks = Lists.transform(machines, BankMachine::getRack);
     int[] byRack = new int[machines.size()];
     Arrays.setAll(byRack, m -> racks.get(m).isEmpty() ? m : racks.indexOf(racks.get(m)));
     Multiset<Integer> sizes = HashMultiset.create();
-    PartitionLayouts.serving(machines).forEach(machine -> sizes.add(byRack[machine]));
+    PartitionLayouts.serving(layout).forEach(machine -> sizes.add(byRack[machine]));
     int outsideTheTwoLargest =
         Multisets.copyHighestCountFirst(sizes).entrySet().stream()
             .skip(2)

@@ -3,6 +3,7 @@ package aloof.storage.catalog;
 import static aloof.model.Limits.COPIES;
 
 import aloof.proto.BankHealth;
+import aloof.proto.BankLayout;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogHead;
 import aloof.proto.MachineHealth;
@@ -22,7 +23,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What one member has heard from the bank's nodes. Each member has its own, in memory only. */
 public final class Roster {
@@ -37,6 +40,9 @@ public final class Roster {
    */
   private static final Duration GONE_AFTER = Duration.ofSeconds(10);
 
+  /** So long a summary may miss that a node has fallen silent. */
+  private static final Duration SUMMARY_LIFE = Duration.ofMillis(100);
+
   /** A machine that has just come back has yet to be pinged by those that it failed. */
   private static final Duration SETTLED_AFTER = Duration.ofSeconds(10);
 
@@ -50,7 +56,14 @@ public final class Roster {
   /** The last tick by the process's clock and by {@link #listened}, and when listening began. */
   private record Tick(long nanos, long listened, long listeningSince) {}
 
+  /** What every heartbeat is told: the names of the down and the full, and the slow's addresses. */
+  record Summary(List<String> down, List<String> full, List<String> slow) {}
+
+  private record Summarized(Summary summary, long epoch, long changes, long nanos) {}
+
   private final Scheduler scheduler;
+  private final AtomicLong changes = new AtomicLong();
+  private volatile @Nullable Summarized summarized;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
   private volatile Tick tick;
   private volatile int machines;
@@ -76,7 +89,8 @@ public final class Roster {
     machines = count;
   }
 
-  private Duration scaled(Duration time) {
+  /** See {@link Heartbeats#scaled}. */
+  Duration scaled(Duration time) {
     return Heartbeats.scaled(time, machines);
   }
 
@@ -89,10 +103,33 @@ public final class Roster {
 
   void hear(String node, NodeHeartbeat beat) {
     Heard last = heard.get(node);
-    long since = last != null && heardWithin(node, scaled(DOWN_AFTER)) ? last.since() : listened();
+    boolean stayed = last != null && heardWithin(node, scaled(DOWN_AFTER));
+    long since = last != null && stayed ? last.since() : listened();
     long quickAt = last != null && beat.getSlow() ? last.quickAt() : listened();
     long soundAt = last != null && beat.getReport().getFailing() ? last.soundAt() : listened();
     heard.put(node, new Heard(scheduler.nanos(), listened(), since, quickAt, soundAt, beat));
+    if (last == null
+        || !stayed
+        || last.beat().getSlow() != beat.getSlow()
+        || isFull(last.beat().getReport()) != isFull(beat.getReport())) {
+      changes.incrementAndGet();
+    }
+  }
+
+  /** Callers share it, since a pass over all nodes for each would cost the square of a bank. */
+  Summary summary(BankLayout layout) {
+    Summarized known = summarized;
+    long changed = changes.get();
+    long now = scheduler.nanos();
+    if (known == null
+        || known.epoch() != layout.getEpoch()
+        || known.changes() != changed
+        || now - known.nanos() > scaled(SUMMARY_LIFE).toNanos()) {
+      var fresh = new Summary(down(layout.getMachinesList()), full(), slowAddresses());
+      known = new Summarized(fresh, layout.getEpoch(), changed, now);
+      summarized = known;
+    }
+    return known.summary();
   }
 
   /**
@@ -101,17 +138,23 @@ public final class Roster {
    */
   boolean isSlow(String node, Duration time) {
     Heard last = heard.get(node);
-    return last != null
-        && last.beat().getSlow()
-        && listened() - last.quickAt() > time.toNanos()
-        && 3 * heard.values().stream().filter(other -> other.beat().getSlow()).count()
-            <= heard.size();
+    return last != null && isSlow(last, time) && areFewSlow();
   }
 
-  List<String> slowAddresses() {
-    return heard.entrySet().stream()
-        .filter(last -> isSlow(last.getKey(), Duration.ZERO))
-        .map(last -> last.getValue().beat().getAddress())
+  private boolean isSlow(Heard last, Duration time) {
+    return last.beat().getSlow() && listened() - last.quickAt() > time.toNanos();
+  }
+
+  private boolean areFewSlow() {
+    return 3 * heard.values().stream().filter(last -> last.beat().getSlow()).count()
+        <= heard.size();
+  }
+
+  private List<String> slowAddresses() {
+    boolean few = areFewSlow();
+    return heard.values().stream()
+        .filter(last -> few && isSlow(last, Duration.ZERO))
+        .map(last -> last.beat().getAddress())
         .sorted()
         .toList();
   }
@@ -123,7 +166,7 @@ public final class Roster {
   }
 
   /** By name. */
-  List<String> full() {
+  private List<String> full() {
     return heard.entrySet().stream()
         .filter(last -> isFull(last.getValue().beat().getReport()))
         .map(Map.Entry::getKey)
@@ -161,7 +204,7 @@ public final class Roster {
     return silence(node).compareTo(scaled(DOWN_AFTER).plus(time)) >= 0;
   }
 
-  List<String> down(List<BankMachine> machines) {
+  private List<String> down(List<BankMachine> machines) {
     return machines.stream().map(BankMachine::getName).filter(name -> !isUp(name)).toList();
   }
 
@@ -267,7 +310,10 @@ public final class Roster {
             .map(MachineHealth::getName)
             .toList();
     List<String> withRoom =
-        serving.stream().map(MachineHealth::getName).filter(name -> !full.contains(name)).toList();
+        serving.stream()
+            .map(MachineHealth::getName)
+            .filter(name -> !full.contains(name) && !placement.isSpared(name))
+            .toList();
     List<MachineHealth> voters = up.stream().filter(MachineHealth::getVoting).toList();
     int spareMembers = voters.size() - (members.size() / 2 + 1);
     // A full member may still append to its log, but a vote needs a new file.
@@ -335,8 +381,8 @@ public final class Roster {
 
   /** Whether a holder may be up, and has yet to say what it has. */
   private boolean awaitsReport(List<MachineHealth> machines, Placement placement, int partition) {
-    return machines.stream()
-        .filter(machine -> placement.holds(machine.getName(), partition))
+    return placement.holders(partition).stream()
+        .map(holder -> machines.get(placement.indexOf(holder.getName())))
         .anyMatch(holder -> isUp(holder.getName()) && !CopyCount.isInformed(holder.getReport()));
   }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -56,7 +57,7 @@ final class WriteTimer {
           .forEach(a -> tickets.merge(a.getTicket(), now - a.getMillis(), Math::min));
     }
     head.getOpenTicketsList().forEach(ticket -> tickets.putIfAbsent(ticket, now));
-    tickets.keySet().retainAll(head.getOpenTicketsList());
+    tickets.keySet().retainAll(Set.copyOf(head.getOpenTicketsList()));
     loads.putIfAbsent(lastLoad, now);
     loads.headMap(Catalog.undoableFrom(head), false).clear();
     thinOut();

@@ -177,7 +177,7 @@ public final class BankClient {
    * @param key secret and random
    */
   public void usePseudonyms(ByteString key) {
-    CatalogHead head = state().getHead();
+    CatalogHead head = headWithWrites();
     if (BankSchemas.pseudonyms(head).areOn()) {
       return;
     }
@@ -349,7 +349,7 @@ public final class BankClient {
 
   /** The keys of the loads that are under way or can still be resumed. */
   public List<String> openLoads() {
-    return state().getHead().getOpenTicketsList().stream()
+    return headWithWrites().getOpenTicketsList().stream()
         .map(WriteTicket::getKey)
         .filter(key -> !key.isEmpty())
         .toList();
@@ -574,6 +574,11 @@ public final class BankClient {
     } catch (Unavailable e) {
       throw new Unavailable("It failed on " + machine.getName() + ". " + e.getMessage(), e);
     }
+  }
+
+  private CatalogHead headWithWrites() {
+    var query = CatalogQuery.newBuilder().setLatest(true).setWithWrites(true);
+    return peers.askCatalog(BankCalls.QUERY, query.build()).getHead();
   }
 
   private CatalogUpdate state() {

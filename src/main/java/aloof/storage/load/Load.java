@@ -18,7 +18,6 @@ import aloof.proto.RivalQuery;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
-import aloof.storage.catalog.BundleBacklog;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Batch;
@@ -32,6 +31,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,10 +65,6 @@ public final class Load implements AutoCloseable {
   private static final int MOST_SENDING = 16;
 
   private static final int MAX_BUNDLE_BYTES = 16 << 20;
-
-  // With more than this in the catalog, the partitions have fallen behind with taking bundles over.
-  private static final int MOST_WAITING_LOADS = 1024;
-  private static final long MOST_WAITING_BYTES_PER_MACHINE = 256 << 20;
 
   /**
    * Some pieces, by their content's digest, and the files that hold them: themselves, or a bundle.
@@ -160,7 +156,7 @@ public final class Load implements AutoCloseable {
     this.begun = reply.getResult();
     this.begunInLife = Catalog.life(head);
     this.renewedNanos = scheduler.nanos();
-    this.bundleUnderBytes = takesBundles(head) ? bundleUnderBytes : 0;
+    this.bundleUnderBytes = reply.getUpdate().getTakesBundles() ? bundleUnderBytes : 0;
     this.target = Target.following(reply.getUpdate(), peers, scheduler);
     this.uploader = new Uploader(begun.getTicket(), begun.getResumed(), target, peers, scheduler);
     this.schema =
@@ -174,14 +170,11 @@ public final class Load implements AutoCloseable {
             head.getLayout().getPartitions(),
             deletion,
             draft -> send(List.of(draft), UnaryOperator.identity()));
+    if (begun.hasReceipt() && !begun.getReceipt().getSpooled()) {
+      router.neverSpool();
+    }
     this.maxSendingBytes =
         (long) PieceBuilder.MAX_BYTES * Math.clamp(scheduler.cores(), 4, MOST_SENDING);
-  }
-
-  private static boolean takesBundles(CatalogHead head) {
-    var waiting = BundleBacklog.of(head);
-    return waiting.loads() < MOST_WAITING_LOADS
-        && waiting.bytesPerMachine() < MOST_WAITING_BYTES_PER_MACHINE;
   }
 
   /**
@@ -208,6 +201,11 @@ public final class Load implements AutoCloseable {
    */
   public void expectNothingStored() {
     uploader.expectNothingStored();
+  }
+
+  /** Names the folder for rows that have to wait on disk, in place of the temporary one. */
+  public void spoolIn(Path folder) {
+    router.spoolIn(folder);
   }
 
   /** Copies the rows. Blocks while the bank's machines are behind. */
@@ -327,6 +325,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     ended = true;
+    router.close();
   }
 
   /** Any failure ends this object, so that a load with rows missing can never commit. */
@@ -391,6 +390,7 @@ public final class Load implements AutoCloseable {
                     .setReplaced(replaced)
                     .setIds(rows - checked.getRepeats())
                     .setReach(LoadReview.reach(checked, before.position()))
+                    .setSpooled(router.hasSpooled())
                     .setPieceFormat(PieceBuilder.FORMAT)
                     .setDigest(digest));
     if (premise != null) {
@@ -480,6 +480,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void sendRest() {
+    router.finishSpooled(scheduler::randomLong);
     List<RowRouter.Draft> rest = router.drain();
     boolean small = isSmall(rest);
     // So that a request or a bundle concerns few machines.

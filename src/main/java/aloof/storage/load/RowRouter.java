@@ -7,18 +7,29 @@ import aloof.storage.piece.Batch;
 import aloof.storage.piece.IdKeys;
 import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.SlabPool;
+import com.google.common.annotations.VisibleForTesting;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Checks a load's rows and sorts them into pieces by partition, in bounded memory. Where a piece
  * ends depends only on the order of the rows, so a resumed load makes the same pieces again.
+ *
+ * <p>Many partitions leave each little of the memory. Their rows then wait on disk, so that only a
+ * partition's last piece can be small.
  */
-final class RowRouter {
+final class RowRouter implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 256 << 20;
+
+  /** The largest of so many buffers has 2 MiB when the memory is full, which is worth a piece. */
+  private static final int MOST_PARTITIONS_IN_MEMORY = 128;
 
   /** The rows of a finished piece. */
   record Draft(int partition, PieceBuilder rows) {}
@@ -29,6 +40,10 @@ final class RowRouter {
   private final SlabPool slabs;
   private final PieceBuilder[] buffers;
   private final int width;
+  private SpooledRows spooled;
+  private final long maxBufferedBytes;
+  private long leastPieceBytes;
+  private boolean hasSpooled;
 
   /** For each feature, a size up to which a value is surely within the limit after scaling. */
   private final float[] safeSizes;
@@ -37,6 +52,16 @@ final class RowRouter {
   private long rows;
 
   RowRouter(Schema schema, int partitions, boolean deletion, Consumer<Draft> finished) {
+    this(schema, partitions, deletion, MAX_BUFFERED_BYTES, finished);
+  }
+
+  @VisibleForTesting
+  RowRouter(
+      Schema schema,
+      int partitions,
+      boolean deletion,
+      long maxBufferedBytes,
+      Consumer<Draft> finished) {
     this.schema = schema;
     this.deletion = deletion;
     this.finished = finished;
@@ -44,12 +69,29 @@ final class RowRouter {
     this.buffers = new PieceBuilder[partitions];
     Arrays.setAll(buffers, _ -> new PieceBuilder(schema, deletion, slabs));
     this.width = schema.size();
+    this.maxBufferedBytes = maxBufferedBytes;
+    this.leastPieceBytes = maxBufferedBytes / MOST_PARTITIONS_IN_MEMORY;
+    this.spooled = new SpooledRows(partitions, Path.of(System.getProperty("java.io.tmpdir")));
     this.safeSizes = new float[width];
     for (int f = 0; f < width; f++) {
       safeSizes[f] =
           (float)
               Math.min(Float.MAX_VALUE, Limits.MAX_VALUE * schema.features().get(f).scale() / 4);
     }
+  }
+
+  /** Cuts pieces as releases before 0.7.0 did, and as any load does that never spools. */
+  void neverSpool() {
+    leastPieceBytes = 0;
+  }
+
+  /** Before the first row. */
+  void spoolIn(Path folder) {
+    spooled = new SpooledRows(buffers.length, folder);
+  }
+
+  boolean hasSpooled() {
+    return hasSpooled;
   }
 
   /** How many rows were added since the last call. */
@@ -89,10 +131,20 @@ final class RowRouter {
       }
     }
     bufferedBytes += buffer.bytes();
-    if (buffer.full()) {
+    if (spooled.isFullWith(partition, buffer)) {
       finished.accept(take(partition));
-    } else if (bufferedBytes > MAX_BUFFERED_BYTES) {
-      finished.accept(take(largest()));
+    } else if (bufferedBytes > maxBufferedBytes) {
+      makeRoom();
+    }
+  }
+
+  private void makeRoom() {
+    int largest = largest();
+    if (!hasSpooled && buffers[largest].bytes() >= leastPieceBytes) {
+      finished.accept(take(largest));
+    } else {
+      hasSpooled = true;
+      spooled.add(largest, takeBuffer(largest));
     }
   }
 
@@ -136,13 +188,38 @@ final class RowRouter {
   }
 
   private Draft take(int partition) {
-    Draft draft = new Draft(partition, buffers[partition]);
-    bufferedBytes -= draft.rows().bytes();
-    buffers[partition] = new PieceBuilder(schema, deletion, slabs);
-    return draft;
+    PieceBuilder piece = takeBuffer(partition);
+    spooled.moveTo(piece, partition);
+    return new Draft(partition, piece);
   }
 
-  /** Takes what is still buffered. */
+  private PieceBuilder takeBuffer(int partition) {
+    PieceBuilder buffer = buffers[partition];
+    bufferedBytes -= buffer.bytes();
+    buffers[partition] = new PieceBuilder(schema, deletion, slabs);
+    return buffer;
+  }
+
+  /**
+   * Finishes the pieces that have rows on disk, one at a time. Loaders that went round a bank in
+   * the same order would gather behind its slowest machine, so each takes its own.
+   */
+  void finishSpooled(LongSupplier seed) {
+    List<Integer> waiting = new ArrayList<>(spooled.partitions());
+    if (!waiting.isEmpty()) {
+      Collections.shuffle(waiting, new SplittableRandom(seed.getAsLong()));
+      waiting.forEach(partition -> finished.accept(take(partition)));
+    }
+    // The commit may be minutes away, and a node on the same disk needs the room for its index.
+    spooled.close();
+  }
+
+  @Override
+  public void close() {
+    spooled.close();
+  }
+
+  /** Takes what is still buffered, after {@link #finishSpooled}. */
   List<Draft> drain() {
     List<Draft> drafts = new ArrayList<>();
     for (int p = 0; p < buffers.length; p++) {

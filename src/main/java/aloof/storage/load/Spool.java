@@ -5,14 +5,17 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import aloof.model.Unavailable;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,8 @@ final class Spool implements AutoCloseable {
 
   private final Path folder;
   private final List<Bucket> buckets;
+  private final Queue<Long> free = new ArrayDeque<>();
+  private long places;
   private @Nullable FileChannel file;
 
   Spool(int buckets, Path folder) {
@@ -56,6 +61,29 @@ final class Spool implements AutoCloseable {
     bucket.rest.put(entry);
   }
 
+  /** Adds bytes of any length, for {@link #take}. */
+  void append(int number, ByteBuffer bytes) {
+    Bucket bucket = buckets.get(number);
+    bucket.bytes += bytes.remaining();
+    for (int at = bytes.position(); at < bytes.limit(); at += BLOCK_BYTES) {
+      bucket.written.add(write(bytes.slice(at, Math.min(BLOCK_BYTES, bytes.limit() - at))));
+    }
+  }
+
+  /**
+   * Moves all that was appended to a bucket into the buffer. Its room in the file is used again.
+   */
+  void take(int number, ByteBuffer into) {
+    Bucket bucket = buckets.get(number);
+    for (Block block : bucket.written) {
+      read(block, into.slice(into.position(), block.bytes()));
+      into.position(into.position() + block.bytes());
+      free.add(block.at());
+    }
+    bucket.written.clear();
+    bucket.bytes = 0;
+  }
+
   long bytes(int bucket) {
     return buckets.get(bucket).bytes;
   }
@@ -64,15 +92,17 @@ final class Spool implements AutoCloseable {
   List<ByteBuffer> blocks(int number) {
     Bucket bucket = buckets.get(number);
     return Stream.concat(
-            bucket.written.stream().map(this::read), Stream.of(bucket.rest.duplicate().flip()))
+            bucket.written.stream().map(block -> read(block, ByteBuffer.allocate(block.bytes()))),
+            Stream.of(bucket.rest.duplicate().flip()))
         .toList();
   }
 
   private Block write(ByteBuffer bytes) {
     try {
-      var block = new Block(file().position(), bytes.limit(), checksum(bytes));
+      long at = free.isEmpty() ? BLOCK_BYTES * places++ : free.remove();
+      var block = new Block(at, bytes.limit(), checksum(bytes));
       while (bytes.hasRemaining()) {
-        file().write(bytes);
+        file().write(bytes, at + bytes.position());
       }
       return block;
     } catch (IOException e) {
@@ -80,8 +110,8 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  private ByteBuffer read(Block block) {
-    ByteBuffer bytes = ByteBuffer.allocate(block.bytes());
+  @CanIgnoreReturnValue
+  private ByteBuffer read(Block block, ByteBuffer bytes) {
     try {
       while (bytes.hasRemaining()) {
         if (file().read(bytes, block.at() + bytes.position()) < 0) {
@@ -113,13 +143,16 @@ final class Spool implements AutoCloseable {
 
   private Unavailable failure(IOException cause) {
     return new Unavailable(
-        "A versioned load sorts its rows in %s, which failed: %s. Make room there, and load again."
+        "This load sorts its rows in %s, which failed: %s. Make room there, and load again."
             .formatted(folder, cause.getMessage()),
         cause);
   }
 
+  /** Frees the file. A spool from which all was taken can be used again. */
   @Override
   public void close() {
+    free.clear();
+    places = 0;
     try {
       if (file != null) {
         file.close();
@@ -127,5 +160,6 @@ final class Spool implements AutoCloseable {
     } catch (IOException _) {
       // Nothing in it is needed any more, and the load may have committed.
     }
+    file = null;
   }
 }

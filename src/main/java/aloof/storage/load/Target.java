@@ -43,7 +43,7 @@ public record Target(Placement placement, List<String> down, long position, long
           CatalogHead last = head;
           CatalogUpdate update =
               peers.awaitCatalog(BankCalls.QUERY, CatalogDeltas.knowing(last, query));
-          CatalogHead next = CatalogDeltas.whole(last, update.getHead());
+          CatalogHead next = CatalogDeltas.whole(last, update);
           head = next;
           known = of(next, update.getDownList(), known.placement());
         }

@@ -18,6 +18,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class PieceBuilder {
   public static final int MAX_BYTES = 8 << 20;
 
   public static final int FORMAT = PieceShape.FORMAT;
+
+  public static final int ROWS_HEADER_BYTES = 5;
 
   private final Schema schema;
   private final int features;
@@ -86,7 +89,12 @@ public final class PieceBuilder {
   }
 
   public boolean full() {
-    return rows == PieceShape.MAX_ROWS || bytes() >= MAX_BYTES;
+    return isFull(rows, bytes());
+  }
+
+  /** Whether a builder with this many {@link #rows} and {@link #bytes} would be full. */
+  public static boolean isFull(int rows, int bytes) {
+    return rows == PieceShape.MAX_ROWS || bytes >= MAX_BYTES;
   }
 
   /** Starts a row. Unless this is a piece of tombstones, its values must follow. */
@@ -147,19 +155,19 @@ public final class PieceBuilder {
   public void addValues(float[] values, int from) {
     int at = (rows - 1) % slabRows * features;
     if (wide) {
-      double[] slab = wideSlab();
+      double[] slab = wideSlab(rows - 1);
       for (int f = 0; f < features; f++) {
         slab[at + f] = values[from + f];
       }
     } else {
-      System.arraycopy(values, from, narrowSlab(), at, features);
+      System.arraycopy(values, from, narrowSlab(rows - 1), at, features);
     }
   }
 
   public void addValues(double[] values, int from) {
     int at = (rows - 1) % slabRows * features;
     if (!wide) {
-      float[] slab = narrowSlab();
+      float[] slab = narrowSlab(rows - 1);
       boolean exact = true;
       for (int f = 0; f < features; f++) {
         slab[at + f] = (float) values[from + f];
@@ -170,18 +178,19 @@ public final class PieceBuilder {
       }
       widen();
     }
-    System.arraycopy(values, from, wideSlab(), at, features);
+    System.arraycopy(values, from, wideSlab(rows - 1), at, features);
   }
 
-  private float[] narrowSlab() {
-    if (rows > narrowSlabs.size() * slabRows) {
+  /** That of this row, before which all rows have their values. */
+  private float[] narrowSlab(int row) {
+    if (row >= narrowSlabs.size() * slabRows) {
       narrowSlabs.add(pool.takeNarrow());
     }
     return narrowSlabs.getLast();
   }
 
-  private double[] wideSlab() {
-    if (rows > wideSlabs.size() * slabRows) {
+  private double[] wideSlab(int row) {
+    if (row >= wideSlabs.size() * slabRows) {
       wideSlabs.add(pool.takeWide());
     }
     return wideSlabs.getLast();
@@ -195,6 +204,82 @@ public final class PieceBuilder {
     }
     narrowSlabs.clear();
     wide = true;
+  }
+
+  /**
+   * Writes a load's rows for {@link #readRows}, in at most {@link #bytes} and {@link
+   * #ROWS_HEADER_BYTES}. That ends the builder.
+   */
+  public void writeRows(ByteBuffer out) {
+    out.putInt(rows).put((byte) (wide ? 1 : 0));
+    for (int row = 0; row < rows; row++) {
+      out.putLong(keys[row]).putLong(row < times.length ? times[row] : Batch.NO_TIME);
+      if (schema.textIds()) {
+        out.putInt(texts.get(row).length).put(texts.get(row));
+      }
+      if (hasAttributes()) {
+        out.putInt(attributes.get(row).length).put(attributes.get(row));
+      }
+    }
+    for (int first = 0; features > 0 && first < rows; first += slabRows) {
+      int count = Math.min(slabRows, rows - first) * features;
+      if (wide) {
+        out.asDoubleBuffer().put(wideSlabs.get(first / slabRows), 0, count);
+      } else {
+        out.asFloatBuffer().put(narrowSlabs.get(first / slabRows), 0, count);
+      }
+      out.position(out.position() + count * (wide ? Double.BYTES : Float.BYTES));
+    }
+    pool.giveBack(narrowSlabs, wideSlabs);
+  }
+
+  /** Adds the rows that a builder like this one has written. */
+  public void readRows(ByteBuffer in) {
+    int count = in.getInt();
+    boolean doubles = in.get() == 1;
+    int first = rows;
+    for (int row = 0; row < count; row++) {
+      long key = in.getLong();
+      long time = in.getLong();
+      addId(key, schema.textIds() ? readBytes(in) : null, time);
+      if (hasAttributes()) {
+        addAttributes(readBytes(in));
+      }
+    }
+    if (doubles && !wide) {
+      widen();
+    }
+    for (int row = first; features > 0 && row < rows; ) {
+      int taken = Math.min(rows - row, slabRows - row % slabRows);
+      readValues(in, doubles, row, taken * features);
+      row += taken;
+    }
+  }
+
+  /** From this row on, within its slab. */
+  private void readValues(ByteBuffer in, boolean doubles, int row, int count) {
+    int at = row % slabRows * features;
+    if (doubles) {
+      in.asDoubleBuffer().get(wideSlab(row), at, count);
+    } else if (wide) {
+      double[] slab = wideSlab(row);
+      for (int i = 0; i < count; i++) {
+        slab[at + i] = in.getFloat(in.position() + i * Float.BYTES);
+      }
+    } else {
+      in.asFloatBuffer().get(narrowSlab(row), at, count);
+    }
+    in.position(in.position() + count * (doubles ? Double.BYTES : Float.BYTES));
+  }
+
+  private boolean hasAttributes() {
+    return features > 0 && !schema.attributes().isEmpty();
+  }
+
+  private static byte[] readBytes(ByteBuffer in) {
+    byte[] bytes = new byte[in.getInt()];
+    in.get(bytes);
+    return bytes;
   }
 
   /**

@@ -214,7 +214,9 @@ public final class CatalogCache {
   /** Empty if the base is of another history than the catalog. */
   private Optional<CatalogView> refresh(
       CatalogView base, CatalogQuery.Builder query, Collection<Integer> partitions) {
-    query.setMinRevision(Math.max(query.getMinRevision(), base.head().getRevision()));
+    query
+        .setWithWrites(true)
+        .setMinRevision(Math.max(query.getMinRevision(), base.head().getRevision()));
     SortedMap<Integer, PartitionPieces> lists = new TreeMap<>(base.partitions());
     SortedSet<Integer> wanted = new TreeSet<>(partitions);
     wanted.addAll(lists.keySet());
@@ -243,7 +245,7 @@ public final class CatalogCache {
     update
         .getPartitionsList()
         .forEach(list -> lists.merge(list.getPartition(), list, CatalogDeltas::whole));
-    CatalogHead head = CatalogDeltas.whole(base.head(), update.getHead());
+    CatalogHead head = CatalogDeltas.whole(base.head(), update);
     CatalogView fresh = new CatalogView(head, base.placement().update(head.getLayout()), lists);
     synchronized (this) {
       if (fresh.head().getHistory() != view.head().getHistory()

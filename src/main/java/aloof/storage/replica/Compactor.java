@@ -11,6 +11,8 @@ import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.CompactionQuota;
+import aloof.storage.catalog.Heartbeats;
 import aloof.storage.load.Uploader;
 import aloof.storage.piece.ErasedRows;
 import aloof.storage.piece.PieceName;
@@ -54,7 +56,9 @@ public final class Compactor {
    */
   private static final Duration WAIT_FOR_RUNS = Duration.ofMinutes(5);
 
-  /** With this many pieces in a partition it doesn't wait. */
+  private static final Duration TURN_POLL = Duration.ofSeconds(1);
+
+  /** With this many small pieces in a partition it doesn't wait. */
   private static final int CROWDED = 1000;
 
   /** All that a partition's plan depends on. A new bundle makes no waste while it can be undone. */
@@ -118,7 +122,11 @@ public final class Compactor {
       idleAt = scheduler.nanos();
     }
     List<Integer> partitions = follower.compactedBy(self);
-    Need need = spreadTimer.need(follower.current(partitions).head(), scheduler.nanos());
+    CatalogHead head = follower.current(partitions).head();
+    Need need = spreadTimer.need(head, scheduler.nanos());
+    if (!CompactionQuota.admits(head, scheduler.now().toEpochMilli())) {
+      return;
+    }
     List<Job> jobs = new ArrayList<>();
     sharedIds.keySet().retainAll(partitions);
     for (int partition : partitions) {
@@ -164,7 +172,8 @@ public final class Compactor {
     long now = scheduler.nanos();
     boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
     boolean spread = need != Need.NONE && !view.bundles(partition, Long.MAX_VALUE).isEmpty();
-    boolean urgent = refs.size() >= CROWDED || (spread && need == Need.URGENT);
+    long small = refs.stream().filter(ref -> ref.getBytes() < CompactionPlan.LARGE_BYTES).count();
+    boolean urgent = small >= CROWDED || (spread && need == Need.URGENT);
     if (basis.equals(settled.get(partition)) && !thorough && !spread) {
       return Optional.empty();
     }
@@ -224,11 +233,12 @@ public final class Compactor {
           .nextJob(true, true)
           .ifPresent(work -> jobs.add(new Job(view, partition, work)));
     }
-    return rewrite(freeingFirst(jobs));
+    return rewrite(freeingFirst(jobs), true);
   }
 
   /**
-   * Leaves out a job if another compaction or life of the catalog has come since it was planned.
+   * Leaves out a job if another compaction or life of the catalog has come since it was planned. It
+   * doesn't wait for a turn, since a run may have begun by then.
    */
   private List<Job> rewriteUnlessOvertaken(List<Job> jobs) {
     CatalogView now = follower.latest(Lists.transform(jobs, Job::partition));
@@ -236,13 +246,14 @@ public final class Compactor {
         jobs.stream()
             .filter(job -> Catalog.life(now.head()) == job.life())
             .filter(job -> now.partition(job.partition()).getCompactions() == job.compactions())
-            .toList());
+            .toList(),
+        false);
   }
 
   /** Where the disks are too full for the jobs, it takes their partitions' waste out in steps. */
-  private List<Job> rewrite(List<Job> jobs) {
+  private List<Job> rewrite(List<Job> jobs, boolean waits) {
     try {
-      rewrite(jobs, false);
+      rewrite(jobs, false, waits);
     } catch (Uploader.DisksFull e) {
       long steps = jobs.stream().mapToLong(job -> free(job.partition())).sum();
       if (steps == 0) {
@@ -261,7 +272,7 @@ public final class Compactor {
       if (work.isEmpty() || steps == most) {
         return steps;
       }
-      rewrite(List.of(new Job(view, partition, work.get())), true);
+      rewrite(List.of(new Job(view, partition, work.get())), true, true);
       view = follower.latest(List.of(partition));
     }
   }
@@ -270,17 +281,11 @@ public final class Compactor {
    * Jobs of one life, under one ticket and one swap, since all nodes spread bundles at the same
    * time.
    */
-  private void rewrite(List<Job> jobs, boolean frees) {
-    if (jobs.isEmpty()) {
+  private void rewrite(List<Job> jobs, boolean frees, boolean waits) {
+    long ticket = jobs.isEmpty() ? 0 : begin(jobs, waits);
+    if (ticket == 0) {
       return;
     }
-    var partitions =
-        CatalogCommand.Partitions.newBuilder()
-            .addAllPartitions(Lists.transform(jobs, Job::partition));
-    long ticket =
-        command(CatalogCommand.newBuilder().setBeginCompactions(partitions))
-            .getResult()
-            .getTicket();
     var uploader = new Uploader(ticket, false, follower::target, peers, scheduler);
     if (frees) {
       uploader.freeing();
@@ -305,6 +310,20 @@ public final class Compactor {
     } catch (Unavailable e) {
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
       throw e;
+    }
+  }
+
+  /** The jobs' ticket, or 0 if the {@link CompactionQuota} has no room and they don't wait. */
+  private long begin(List<Job> jobs, boolean waits) {
+    var begin = CatalogCommand.newBuilder();
+    begin.getBeginCompactionsBuilder().addAllPartitions(Lists.transform(jobs, Job::partition));
+    while (true) {
+      long ticket = command(begin).getResult().getTicket();
+      if (ticket != 0 || !waits) {
+        return ticket;
+      }
+      int machines = follower.view().head().getLayout().getMachinesCount();
+      scheduler.sleep(Heartbeats.scaled(TURN_POLL, machines));
     }
   }
 

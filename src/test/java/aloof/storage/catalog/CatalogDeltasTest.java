@@ -56,6 +56,38 @@ class CatalogDeltasTest {
     assertEquals(sent, answer.getPartitions(0).getPiecesCount(), what);
     assertEquals(sendsLayout, answer.getHead().hasLayout());
     assertEquals(now, CatalogDeltas.whole(known, answer.getPartitions(0)));
-    assertEquals(head(history, epoch), CatalogDeltas.whole(head(1, 1), answer.getHead()));
+    assertEquals(head(history, epoch), CatalogDeltas.whole(head(1, 1), answer));
+  }
+
+  /** Each digit is a bundle at that position, and an open ticket with that number. */
+  private static CatalogHead head(long revision, String digits) {
+    var head = head(1, 1).toBuilder().setRevision(revision);
+    for (int number : digits.chars().map(digit -> digit - '0').toArray()) {
+      head.addBundlesBuilder().setPosition(number);
+      head.addOpenTicketsBuilder().setNumber(number).setKey("load " + number);
+    }
+    return head.setPosition(revision).setLastTicket(revision).build();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "more came, 3, 123, 5, 12345, 2, 2",
+    "one went and one came, 3, 123, 4, 134, 3, 1",
+    "all went, 3, 123, 4, '', 0, 0",
+    "nothing known, 0, '', 3, 123, 3, 3",
+    "a member that is behind, 4, 134, 3, 123, 3, 3"
+  })
+  void aHeadHoldsOnlyTheBundlesAndTicketsThatItsCallerMayLack(
+      String what, long had, String before, long has, String after, int bundles, int tickets) {
+    CatalogHead known = head(had, before);
+    CatalogHead now = head(has, after);
+    CatalogUpdate answer =
+        CatalogDeltas.shorten(
+            CatalogUpdate.newBuilder().setHead(now),
+            CatalogDeltas.knowing(known, CatalogQuery.newBuilder().setWithWrites(true)));
+
+    assertEquals(bundles, answer.getHead().getBundlesCount(), what);
+    assertEquals(tickets, answer.getHead().getOpenTicketsCount());
+    assertEquals(now, CatalogDeltas.whole(known, answer));
   }
 }

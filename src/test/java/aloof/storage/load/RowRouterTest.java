@@ -27,6 +27,7 @@ class RowRouterTest {
               pieces.add(List.of(draft.partition(), draft.rows().rows()));
               sent.addAndGet(draft.rows().rows());
             });
+    router.neverSpool();
     float[] values = new float[40 * batchRows];
     for (int from = 0; from < ROWS; from += batchRows) {
       router.add(Batch.of(LongStream.range(from, from + batchRows).toArray(), values));

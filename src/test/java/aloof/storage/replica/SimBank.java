@@ -61,9 +61,11 @@ final class SimBank {
   final Schema schema;
   final String name;
   final Steps steps = new Steps();
+  final ServedCalls served = new ServedCalls();
   final NavigableMap<String, SimDisk> disks = new TreeMap<>();
   BankClient client;
   private final BankConfig config;
+  private final int partitions;
   private final SimRaft group;
   private final Map<String, SimProcess> processes = new TreeMap<>();
   private final Map<String, BankNode> nodes = new TreeMap<>();
@@ -87,6 +89,11 @@ final class SimBank {
     addresses.keySet().forEach(this::start);
     client = client(sim.process(name + "-client"));
     awaitHealthy();
+    partitions = bank().partitions();
+  }
+
+  List<String> members() {
+    return config.members();
   }
 
   String name(int node) {
@@ -162,7 +169,7 @@ final class SimBank {
             new Memory(),
             log,
             steps.watch(Network.class, port, process),
-            steps.watch(Endpoint.class, port, process),
+            served.watch(node, steps.watch(Endpoint.class, port, process)),
             process);
     if (member) {
       log.start();
@@ -352,7 +359,7 @@ final class SimBank {
 
   /** Everything that one node answers for the whole bank at a position. */
   NavigableMap<RecordId, List<Double>> read(String node, long position) {
-    List<Integer> partitions = IntStream.range(0, 4 * config.nodes().size()).boxed().toList();
+    List<Integer> partitions = IntStream.range(0, this.partitions).boxed().toList();
     NavigableMap<RecordId, List<Double>> found = new TreeMap<>();
     double[] values = new double[schema.size()];
     for (LiveRows live : node(node).holdings().read(position, partitions, schema)) {
