@@ -2,6 +2,7 @@ package aloof.ingest;
 
 import aloof.model.CardNumber;
 import aloof.model.Refusal;
+import aloof.storage.piece.IdKeys;
 import com.google.common.hash.Hashing;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -37,6 +38,18 @@ final class CardNumbers {
       boolean card = CardNumber.couldBe(part);
       cardsInside += card ? 1 : 0;
       sample(Hashing.farmHashFingerprint64().hashUnencodedChars(part).asLong(), card);
+    }
+  }
+
+  /** The same as for its text. */
+  void add(long id) {
+    ids++;
+    boolean card = CardNumber.couldBe(id);
+    cards += card ? 1 : 0;
+    cutCards += CardNumber.couldBeCut(id) ? 1 : 0;
+    if (id < 0 && CardNumber.hasShape(id)) {
+      cardsInside += card ? 1 : 0;
+      sample(IdKeys.mix(id), card);
     }
   }
 

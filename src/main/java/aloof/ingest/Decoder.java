@@ -429,7 +429,11 @@ final class Decoder {
     // A pseudonym hides its id, and a deletion stores none.
     int rows = plan.pseudonyms().areOn() || width == 0 ? 0 : good;
     for (int row = 0; row < rows; row++) {
-      counted.add(plan.textIds() ? new String(textIds[row], UTF_8) : Long.toString(ids[row]));
+      if (plan.textIds()) {
+        counted.add(new String(textIds[row], UTF_8));
+      } else {
+        counted.add(ids[row]);
+      }
     }
     return counted;
   }

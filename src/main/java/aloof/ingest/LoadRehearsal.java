@@ -35,7 +35,7 @@ public final class LoadRehearsal {
     try {
       Path folder = Files.createTempDirectory("aloof-rehearsal");
       try {
-        var rows = Slice.whole(new Generator(Workload.CARDS, 1, ROWS, 1, false), 0).holdings(1);
+        var rows = Slice.whole(new Generator(Workload.PAYMENTS, 1, ROWS, 1, false), 0).holdings(1);
         Path file = GeneratedFiles.write(rows, true, folder, "rows", _ -> {});
         for (int round = 0; round < ROUNDS && !due.getAsBoolean(); round++) {
           read(InputFiles.of(List.of(file), _ -> {}));

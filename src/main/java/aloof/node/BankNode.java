@@ -171,7 +171,7 @@ public final class BankNode {
     new RecordService(holdings).serve(endpoint);
     new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
-    new PieceService(name, store, follower, sweeper, peers, scheduler).serve(endpoint);
+    new PieceService(name, store, slices, follower, sweeper, peers, scheduler).serve(endpoint);
     var checker = new LoadChecker(config.schema(), follower, fetcher, slices, peers, scheduler);
     checker.serve(endpoint);
     endpoint.serve(

@@ -27,6 +27,13 @@ public interface Network {
   }
 
   /**
+   * Whether the address is one of this host's. It may look the name up. Only speed depends on it.
+   */
+  default boolean isLocal(String address) {
+    return false;
+  }
+
+  /**
    * For how long in all this process has itself been unable to send or hear. That time says nothing
    * about a peer. Only differences count.
    */

@@ -8,11 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.CardNumber;
 import aloof.model.Pseudonyms;
 import aloof.model.Schema;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -23,6 +25,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CardNumbersTest {
+  @Test
+  void anIntegerIsJudgedLikeItsText() {
+    var random = new Random(1);
+    for (int i = 0; i < 100_000; i++) {
+      long zeros = LongMath.pow(10, random.nextInt(5));
+      long id = i == 0 ? Long.MIN_VALUE : (random.nextLong() >> random.nextInt(28)) / zeros * zeros;
+      String text = Long.toString(id);
+      assertEquals(CardNumber.couldBe(text), CardNumber.couldBe(id), text);
+      assertEquals(CardNumber.couldBeCut(text), CardNumber.couldBeCut(id), text);
+      if (id < 0) {
+        assertEquals(!CardNumber.shapeInside(text).isEmpty(), CardNumber.hasShape(id), text);
+      }
+    }
+  }
+
   /** The card schemes' published test numbers. */
   private static final List<String> CARDS =
       List.of(

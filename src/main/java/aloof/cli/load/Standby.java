@@ -1,10 +1,11 @@
 package aloof.cli.load;
 
 import aloof.ingest.LoadRehearsal;
-import aloof.proto.ProcessEntry;
 import aloof.rpc.Network;
 import aloof.server.setup.ClusterFolder;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.load.BankClient;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,15 +20,18 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration PING_TIMEOUT = Duration.ofMinutes(1);
 
-  /** About what it takes to have a call's code compiled. */
-  private static final int PINGS = 600;
+  /** Twice this is about what it takes to have a call's code compiled. */
+  private static final int PINGS = 300;
 
   void await() {
     Network network = folder.bank(bank);
     if (isDue()) {
       return;
     }
-    greet(network);
+    greet(network, folder.followGateways(bank).get());
+    // In a large bank, a connection from each loader to each machine would only burden them.
+    BankClient client = folder.client(bank);
+    var _ = folder.scheduler().fork("greet", () -> greet(network, client.likelyPeers()));
     LoadRehearsal.run(this::isDue);
     System.err.println("Waiting for " + marker + ".");
     while (!isDue()) {
@@ -39,16 +43,15 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
     return Files.exists(marker);
   }
 
-  private void greet(Network network) {
-    List<ProcessEntry> machines =
-        folder.processes().stream().filter(entry -> entry.getBank().equals(bank)).toList();
-    for (int sent = 0; sent < PINGS && !isDue(); sent += machines.size()) {
+  @CanIgnoreReturnValue
+  private boolean greet(Network network, List<String> machines) {
+    for (int sent = 0; sent < PINGS && !machines.isEmpty() && !isDue(); sent += machines.size()) {
       var replies =
           machines.stream()
-              .map(
-                  to -> network.call(to.getAddress(), BankCalls.PING, BankCalls.VOID, PING_TIMEOUT))
+              .map(to -> network.call(to, BankCalls.PING, BankCalls.VOID, PING_TIMEOUT))
               .toArray(CompletableFuture<?>[]::new);
       folder.scheduler().await(CompletableFuture.allOf(replies), POLL);
     }
+    return true;
   }
 }

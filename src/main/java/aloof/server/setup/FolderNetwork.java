@@ -11,13 +11,19 @@ import aloof.rpc.Network;
 import aloof.rpc.TlsNetwork;
 import aloof.server.process.TrustKeeper;
 import aloof.task.Scheduler;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.Message;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,6 +40,7 @@ final class FolderNetwork implements Network, AutoCloseable {
   private final FolderPaths layout;
   private final Supplier<List<String>> members;
   private final Scheduler scheduler;
+  private final Map<String, Boolean> local = new ConcurrentHashMap<>();
   private final RateLimiter repeats = RateLimiter.create(1);
   private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
 
@@ -90,6 +97,20 @@ final class FolderNetwork implements Network, AutoCloseable {
       }
     } catch (UncheckedIOException _) {
       // A read-only folder hears them anew each time.
+    }
+  }
+
+  @Override
+  public boolean isLocal(String address) {
+    return local.computeIfAbsent(address, FolderNetwork::isOfThisHost);
+  }
+
+  private static boolean isOfThisHost(String address) {
+    try {
+      var host = InetAddress.getByName(HostAndPort.fromString(address).getHost());
+      return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+    } catch (IOException _) {
+      return false;
     }
   }
 

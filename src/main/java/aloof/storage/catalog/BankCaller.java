@@ -101,7 +101,7 @@ public final class BankCaller {
 
   /** Stores pieces on a machine, once it has room for them, unless it turns out to be down. */
   public PutReply put(String address, PutRequest.Builder put, BooleanSupplier down) {
-    long bytes = PieceLists.unpackedBytes(put.getFilesList());
+    long bytes = PieceLists.roomBytes(put.getFilesList());
     long underWay = sendingBytes.merge(address, bytes, Long::sum);
     try {
       if (bytes >= LARGE_PUT_BYTES && underWay > UNASKED_BYTES) {
@@ -129,7 +129,18 @@ public final class BankCaller {
   /** The same, but it gives up on a slow machine as soon as {@code down} says so. */
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout, BooleanSupplier down) {
-    return await(address, network.call(address, method, request, timeout), PING_AFTER, down);
+    return await(address, send(address, method, request, timeout), down);
+  }
+
+  /** The first half of a call. It never blocks. */
+  public <Q extends Message, R extends Message> CompletableFuture<R> send(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
+    return network.call(address, method, request, timeout);
+  }
+
+  /** The second half, which watches the machine meanwhile. */
+  public <R> R await(String address, CompletableFuture<R> reply, BooleanSupplier down) {
+    return await(address, reply, PING_AFTER, down);
   }
 
   private <R> R await(
@@ -159,13 +170,19 @@ public final class BankCaller {
         && scheduler.nanos() - answered < PING_AGAIN_AFTER.toNanos();
   }
 
-  private void ping(String address, CompletableFuture<?> reply, BooleanSupplier down) {
-    long start = scheduler.nanos();
+  /** Fails if the machine is silent. All who ask meanwhile share one call. */
+  public CompletableFuture<?> ping(String address) {
     CompletableFuture<?> ping = pings.get(address);
     if (ping == null || ping.isDone()) {
       ping = network.call(address, BankCalls.PING, BankCalls.VOID, allowedSilence());
       pings.put(address, ping);
     }
+    return ping;
+  }
+
+  private void ping(String address, CompletableFuture<?> reply, BooleanSupplier down) {
+    long start = scheduler.nanos();
+    CompletableFuture<?> ping = ping(address);
     var any = CompletableFuture.anyOf(reply, ping);
     while (!scheduler.await(any, PING_AFTER) && !down.getAsBoolean()) {
       // The ping ends by its own timeout.
@@ -196,6 +213,11 @@ public final class BankCaller {
   public boolean suspected(String address) {
     Long failed = failedAt.get(address);
     return failed != null && scheduler.nanos() - failed < SUSPECT_FOR.toNanos();
+  }
+
+  /** See {@link Network#isLocal}. */
+  public boolean isLocal(String address) {
+    return network.isLocal(address);
   }
 
   public boolean isMember(String address) {

@@ -51,6 +51,15 @@ public final class PieceLists {
     return batches;
   }
 
+  /**
+   * What the files count for at their receiver's intake. A bundle is larger than all its room, and
+   * counts for a quarter, so that one can arrive while another is being synced and passed on.
+   */
+  public static long roomBytes(List<PieceFile> files) {
+    boolean bundles = files.stream().allMatch(file -> file.getRef().getBundle());
+    return unpackedBytes(files) / (bundles ? 4 : 1);
+  }
+
   /** The memory that the files take at their receiver. */
   public static long unpackedBytes(List<PieceFile> files) {
     return files.stream()

@@ -29,6 +29,7 @@ import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.Etags;
 import aloof.storage.catalog.Grounds;
+import aloof.storage.catalog.Placement;
 import aloof.task.Scheduler;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -46,6 +47,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A bank's storage, for its own staff's programs. Calls block through failovers, and throw {@link
@@ -60,6 +62,9 @@ public final class BankClient {
    * than writing its rows twice.
    */
   private static final long BUNDLE_UNDER_BYTES = 384 << 10;
+
+  /** About the most that one machine loads in a night. */
+  private static final long PEAK_DAY_BYTES = 150 << 20;
 
   /**
    * An undo's receipt.
@@ -163,6 +168,17 @@ public final class BankClient {
         BankSchemas.inForce(head),
         BankSchemas.required(head),
         BankSchemas.wanted(head));
+  }
+
+  /** The addresses of the machines that a day's load from this host would call, but for members. */
+  public List<String> likelyPeers() {
+    Target target = Target.following(state(), peers, scheduler).get();
+    Placement placement = target.placement();
+    Stream<BankMachine> machines =
+        placement.partitions() * bundleUnderBytes <= PEAK_DAY_BYTES
+            ? placement.candidates(0).stream()
+            : target.ledFromHere(0, peers).stream().flatMap(p -> placement.holders(p).stream());
+    return machines.map(BankMachine::getAddress).distinct().toList();
   }
 
   /** The features that a load must have. */

@@ -66,6 +66,9 @@ public final class Load implements AutoCloseable {
 
   private static final int MAX_BUNDLE_BYTES = 16 << 20;
 
+  /** A smaller load would gain less than it costs to find out which machine is on this host. */
+  private static final long LEAST_LOCAL_BYTES = 4 << 20;
+
   /**
    * Some pieces, by their content's digest, and the files that hold them: themselves, or a bundle.
    */
@@ -468,21 +471,20 @@ public final class Load implements AutoCloseable {
     return Optional.of(reply.getResult().getReceipt());
   }
 
-  /**
-   * Whether these are all of the load's pieces, and so at most one for each partition, and small.
-   */
-  private boolean isSmall(List<RowRouter.Draft> rest) {
-
-    return pieces.isEmpty()
-        && sending.isEmpty()
-        && rest.size() >= LEAST_BUNDLED
-        && bytes(rest) < bundleUnderBytes * rest.size();
-  }
-
   private void sendRest() {
     router.finishSpooled(scheduler::randomLong);
     List<RowRouter.Draft> rest = router.drain();
-    boolean small = isSmall(rest);
+    // Then there is at most one piece for each partition.
+    boolean whole = pieces.isEmpty() && sending.isEmpty();
+    boolean small =
+        whole && rest.size() >= LEAST_BUNDLED && bytes(rest) < bundleUnderBytes * rest.size();
+    boolean local = whole && bytes(rest) >= LEAST_LOCAL_BYTES;
+    if (whole) {
+      uploader.hurry();
+    }
+    if (local) {
+      uploader.preferLocal();
+    }
     // So that a request or a bundle concerns few machines.
     Placement placement = target.get().placement();
     rest.sort(
@@ -494,9 +496,16 @@ public final class Load implements AutoCloseable {
       // Loaders that finish together would otherwise all turn to the same machines.
       Collections.rotate(groups, Math.floorMod(scheduler.randomLong(), groups.size() + 1));
     }
+    List<Integer> near =
+        small && local ? target.get().ledFromHere(uploader.ticket(), peers) : List.of();
     while (!groups.isEmpty()) {
-      // Tickets count up, so loads take turns at keeping bundles.
-      int home = Math.floorMod(uploader.ticket() + groups.size() - 1, placement.partitions());
+      // Machines' nth partitions have different second holders, so their copies spread evenly.
+      // Otherwise loads take turns at keeping bundles, since tickets count up.
+      int turn = groups.size() - 1;
+      int home =
+          near.isEmpty()
+              ? Math.floorMod(uploader.ticket() + turn, placement.partitions())
+              : near.get(turn % near.size());
       send(
           groups.removeLast(),
           small ? slices -> List.of(Bundle.pack(slices, home)) : UnaryOperator.identity());

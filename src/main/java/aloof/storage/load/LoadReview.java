@@ -2,8 +2,10 @@ package aloof.storage.load;
 
 import aloof.model.Rows;
 import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogUpdate;
+import aloof.proto.Detour;
 import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
 import aloof.proto.LoadReach;
@@ -13,7 +15,10 @@ import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.PieceLists;
+import aloof.storage.catalog.Placement;
 import aloof.task.Scheduler;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,7 +41,19 @@ public final class LoadReview {
   LoadReview(CatalogCommand.Written written, Fanout fanout) {
     this.ticket = written.getTicket();
     this.pieces = PieceLists.byPartition(written.getPiecesList());
-    this.fanout = fanout;
+    SetMultimap<Integer, String> lacking = HashMultimap.create();
+    Placement placement = fanout.target().get().placement();
+    for (Detour detour : written.getDetoursList()) {
+      // A restore may have changed the number of partitions.
+      if (detour.getPartition() < placement.partitions()) {
+        placement.holders(detour.getPartition()).stream()
+            .map(BankMachine::getName)
+            .filter(holder -> !detour.getMachinesList().contains(placement.indexOf(holder)))
+            .forEach(holder -> lacking.put(detour.getPartition(), holder));
+      }
+    }
+    // They may be slow, and would have to fetch what they lack.
+    this.fanout = fanout.withBehind(lacking::containsEntry);
   }
 
   /** Has a commit's pieces confirmed again, if the catalog no longer trusts the last answers. */

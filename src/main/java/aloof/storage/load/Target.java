@@ -1,5 +1,6 @@
 package aloof.storage.load;
 
+import aloof.proto.BankMachine;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
@@ -9,7 +10,10 @@ import aloof.storage.catalog.CatalogDeltas;
 import aloof.storage.catalog.Placement;
 import aloof.task.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -58,6 +62,26 @@ public record Target(Placement placement, List<String> down, long position, long
 
   String address(String machine) {
     return placement.machine(machine).orElseThrow().getAddress();
+  }
+
+  /**
+   * The partitions whose first holder is one running machine on this host. None if there is none.
+   *
+   * @param turn chooses among several
+   */
+  List<Integer> ledFromHere(long turn, BankCaller peers) {
+    Map<BankMachine, List<Integer>> led = new LinkedHashMap<>();
+    for (int p = 0; p < placement.partitions(); p++) {
+      led.computeIfAbsent(placement.holders(p).getFirst(), _ -> new ArrayList<>()).add(p);
+    }
+    List<BankMachine> local =
+        led.keySet().stream()
+            .filter(machine -> !down.contains(machine.getName()))
+            .filter(machine -> peers.isLocal(machine.getAddress()))
+            .toList();
+    return local.isEmpty()
+        ? List.of()
+        : led.getOrDefault(local.get(Math.floorMod(turn, local.size())), List.of());
   }
 
   /** Two, except in a bank of one machine. */

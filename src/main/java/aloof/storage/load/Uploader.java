@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /**
@@ -39,6 +40,7 @@ import java.util.function.Supplier;
  */
 public final class Uploader {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+  private static final Duration STRAGGLER_POLL = Duration.ofMillis(250);
 
   /** No room for enough copies. Waiting won't help, and the load's pieces should go. */
   public static final class DisksFull extends Unavailable {
@@ -50,8 +52,12 @@ public final class Uploader {
     }
   }
 
-  /** A piece and the machines that have confirmed it. */
-  private record Upload(PieceFile file, Set<String> storedOn) {
+  /**
+   * A piece and the machines that have confirmed it.
+   *
+   * @param pending those to which it is still on its way, and which are not waited for
+   */
+  private record Upload(PieceFile file, Set<String> storedOn, Set<String> pending) {
     int partition() {
       return file.getRef().getPartition();
     }
@@ -67,6 +73,9 @@ public final class Uploader {
   private final List<Detour> detours = new ArrayList<>();
   private final Supplier<Target> target;
   private final RelayChooser chooser = new RelayChooser();
+  private final Stragglers stragglers;
+  private volatile boolean quick;
+  private volatile boolean prefersLocal;
   private volatile boolean resumed;
   private volatile boolean frees;
 
@@ -84,6 +93,7 @@ public final class Uploader {
     this.peers = peers;
     this.scheduler = scheduler;
     this.target = target;
+    this.stragglers = new Stragglers(scheduler);
   }
 
   public long ticket() {
@@ -93,6 +103,19 @@ public final class Uploader {
   /** Says that the pieces replace a larger one, so that full disks take them too. */
   public void freeing() {
     frees = true;
+  }
+
+  /**
+   * From now on, a slow holder is not waited for. Only for a load that fits the memory: in a larger
+   * one, the slowest holder must set the pace, or it would never catch up.
+   */
+  void hurry() {
+    quick = true;
+  }
+
+  /** From now on, a holder on this host passes the pieces on, which spares them one network hop. */
+  void preferLocal() {
+    prefersLocal = true;
   }
 
   void expectNothingStored() {
@@ -111,7 +134,9 @@ public final class Uploader {
   /** Stores pieces that together fit one message. */
   public void store(List<PieceFile> files) {
     List<Upload> uploads =
-        files.stream().map(file -> new Upload(Packing.pack(file), new HashSet<>())).toList();
+        files.stream()
+            .map(file -> new Upload(Packing.pack(file), new HashSet<>(), new HashSet<>()))
+            .toList();
     if (resumed) {
       findStored(uploads);
     }
@@ -120,7 +145,7 @@ public final class Uploader {
       Target now = target.get();
       int least = now.leastCopies();
       Set<String> failed = new HashSet<>();
-      while (sendRound(uploads, now, failed)) {
+      while (sendRound(uploads, now, failed, quick && failingSince == null)) {
         // Each round either stores copies or rules out a machine.
       }
       if (uploads.stream()
@@ -128,6 +153,8 @@ public final class Uploader {
         noteDetours(uploads, now.placement());
         return;
       }
+      // The slow machines are needed after all.
+      uploads.forEach(upload -> upload.pending().clear());
       List<String> withRoom =
           now.placement().candidates(0).stream()
               .map(BankMachine::getName)
@@ -158,11 +185,15 @@ public final class Uploader {
       String name = machine.getName();
       // A machine that seems down is worth waiting for only if the load would fail without it.
       boolean doubtful = now.down().contains(name) || peers.suspected(machine.getAddress());
-      if (reached.contains(name) || failed.contains(name) || full.contains(name)) {
+      if (reached.contains(name)
+          || upload.pending().contains(name)
+          || failed.contains(name)
+          || full.contains(name)) {
         continue;
       }
       int domains = now.placement().domains(reached);
-      if (reached.size() < (doubtful ? now.leastCopies() : now.placement().copies())
+      int wanted = doubtful ? now.leastCopies() : now.placement().copies();
+      if (reached.size() + upload.pending().size() < wanted
           || (domains < now.leastCopies()
               && now.placement().domains(Sets.union(reached, Set.of(name))) > domains)) {
         targets.add(name);
@@ -175,12 +206,12 @@ public final class Uploader {
   }
 
   /** Sends each piece towards the machines it still needs, and says whether there were any. */
-  private boolean sendRound(List<Upload> uploads, Target now, Set<String> failed) {
+  private boolean sendRound(List<Upload> uploads, Target now, Set<String> failed, boolean hurried) {
     Map<String, Delivery> plan = new TreeMap<>();
     for (Upload upload : uploads) {
       List<String> targets = targets(upload, now, failed);
       if (!targets.isEmpty()) {
-        String entry = chooser.choose(targets, name -> peers.isMember(now.address(name)));
+        String entry = entry(targets, now);
         targets.remove(entry);
         Delivery delivery =
             plan.computeIfAbsent(entry, _ -> new Delivery(new ArrayList<>(), new TreeMap<>()));
@@ -195,11 +226,13 @@ public final class Uploader {
     }
     Map<String, CompletableFuture<PutReply>> replies = new TreeMap<>();
     plan.forEach(
-        (name, delivery) ->
-            replies.put(name, scheduler.fork("put", () -> send(now.address(name), delivery))));
+        (name, delivery) -> {
+          stragglers.asked(name);
+          replies.put(name, scheduler.fork("put", () -> send(name, now, delivery, hurried)));
+        });
     plan.forEach(
         (name, delivery) -> {
-          PutReply reply = scheduler.join(Objects.requireNonNull(replies.get(name)));
+          PutReply reply = await(name, now, Objects.requireNonNull(replies.get(name)), hurried);
           settle(name, reply.getOutcome(), delivery.uploads(), now, failed);
           List<String> relays = List.copyOf(delivery.relays().keySet());
           for (int i = 0; i < reply.getStoreMicrosCount(); i++) {
@@ -220,16 +253,43 @@ public final class Uploader {
     return !plan.isEmpty();
   }
 
-  private PutReply send(String address, Delivery delivery) {
-    var put = PutRequest.newBuilder().setFrees(frees);
+  private String entry(List<String> targets, Target now) {
+    List<String> local =
+        targets.stream().filter(name -> prefersLocal && peers.isLocal(now.address(name))).toList();
+    return chooser.choose(
+        local.isEmpty() ? targets : local, name -> peers.isMember(now.address(name)));
+  }
+
+  /**
+   * The next round passes a slow machine by, and sends to those that it was to pass on to. A silent
+   * one is given up instead, so that its copies find another place.
+   */
+  private PutReply await(
+      String machine, Target now, CompletableFuture<PutReply> reply, boolean hurried) {
+    while (hurried && !scheduler.await(reply, STRAGGLER_POLL)) {
+      if (stragglers.isLate(machine)) {
+        CompletableFuture<?> ping = peers.ping(now.address(machine));
+        scheduler.await(CompletableFuture.anyOf(ping, reply), BankCalls.TRANSFER_TIMEOUT);
+        if (!reply.isDone() && ping.state() == Future.State.SUCCESS) {
+          return PutReply.newBuilder().setOutcome(PutOutcome.PUT_PENDING).build();
+        }
+      }
+    }
+    return scheduler.join(reply);
+  }
+
+  private PutReply send(String machine, Target now, Delivery delivery, boolean hurried) {
+    var put = PutRequest.newBuilder().setFrees(frees).setQuick(hurried);
     delivery.uploads().forEach(upload -> put.addFiles(upload.file()));
     delivery
         .relays()
         .forEach((name, files) -> put.addRelaysBuilder().setMachine(name).addAllFiles(files));
     try {
-      return peers.put(address, put, () -> false);
+      return peers.put(now.address(machine), put, () -> false);
     } catch (Unavailable _) {
       return PutReply.getDefaultInstance();
+    } finally {
+      stragglers.answered(machine);
     }
   }
 
@@ -237,6 +297,7 @@ public final class Uploader {
       String machine, PutOutcome outcome, List<Upload> uploads, Target now, Set<String> failed) {
     switch (outcome) {
       case PUT_STORED -> uploads.forEach(upload -> upload.storedOn().add(machine));
+      case PUT_PENDING -> uploads.forEach(upload -> upload.pending().add(machine));
       case PUT_DISK_FAILED -> full.add(machine);
       case PUT_UNANSWERED, UNRECOGNIZED -> {
         failed.add(machine);

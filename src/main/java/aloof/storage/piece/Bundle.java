@@ -77,18 +77,10 @@ public final class Bundle {
 
   /** The slices of the wanted partitions, verified. */
   static List<PieceFile> slices(PieceName name, long fileBytes, Source file, IntPredicate wanted) {
-    ByteBuffer table = table(name, fileBytes, file);
+    List<PieceRef> refs = refs(name, fileBytes, file);
     List<PieceFile> slices = new ArrayList<>();
-    int at = table.limit();
-    while (table.hasRemaining()) {
-      PieceRef ref =
-          PieceRef.newBuilder()
-              .setTicket(name.ticket())
-              .setPartition(table.getInt())
-              .setRows(table.getInt())
-              .setBytes(table.getInt())
-              .setDigest(ByteString.copyFrom(table, PieceName.DIGEST_BYTES))
-              .build();
+    int at = FIXED_BYTES + ENTRY_BYTES * refs.size();
+    for (PieceRef ref : refs) {
       if (ref.getBytes() < 0 || ref.getBytes() > fileBytes - at) {
         throw new Damage(name, "it is cut short");
       }
@@ -103,6 +95,23 @@ public final class Bundle {
       throw new Damage(name, "it has " + fileBytes + " bytes, not " + at);
     }
     return slices;
+  }
+
+  /** Its verified table. */
+  static List<PieceRef> refs(PieceName name, long fileBytes, Source file) {
+    ByteBuffer table = table(name, fileBytes, file);
+    List<PieceRef> refs = new ArrayList<>();
+    while (table.hasRemaining()) {
+      refs.add(
+          PieceRef.newBuilder()
+              .setTicket(name.ticket())
+              .setPartition(table.getInt())
+              .setRows(table.getInt())
+              .setBytes(table.getInt())
+              .setDigest(ByteString.copyFrom(table, PieceName.DIGEST_BYTES))
+              .build());
+    }
+    return refs;
   }
 
   /** Throws unless these are exactly the bytes of the named bundle. */

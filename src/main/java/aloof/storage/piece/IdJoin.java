@@ -131,9 +131,10 @@ public final class IdJoin {
               stored == null ? keys : stored.narrow(keys, Lists.transform(others, pieces::get)));
       others.forEach(p -> rows[p] = search.candidates(pieces.get(p)));
     }
+    List<Integer> left = others.stream().filter(p -> !rows[p].isEmpty()).toList();
     // Each round's filters have few keys left to tell apart, and so make fewer mistakes.
     for (int round = 1; round <= 2 && count(own, rows) <= MOST_FILTERED; round++) {
-      narrow(own, others, rows, round);
+      narrow(own, left, rows, round);
     }
     return rows;
   }

@@ -1,7 +1,7 @@
 package aloof.storage.piece;
 
 /**
- * A Bloom filter of {@link KeyPrints} that sets three bits of one word, so a test misses the cache
+ * A Bloom filter of {@link KeyPrints} that sets five bits of one word, so a test misses the cache
  * once.
  */
 final class KeyFilter {
@@ -12,7 +12,7 @@ final class KeyFilter {
   private final long spread;
 
   /**
-   * With six keys for each word, it takes about one stranger in fifty for a member.
+   * With four keys for each word, it takes about one stranger in two hundred for a member.
    *
    * @param seed filters with different ones make different mistakes
    */
@@ -59,6 +59,10 @@ final class KeyFilter {
   }
 
   private static long bits(long hash) {
-    return 1L << (hash >>> 26) | 1L << (hash >>> 20) | 1L << (hash >>> 14);
+    return 1L << (hash >>> 26)
+        | 1L << (hash >>> 20)
+        | 1L << (hash >>> 14)
+        | 1L << (hash >>> 8)
+        | 1L << (hash >>> 2);
   }
 }

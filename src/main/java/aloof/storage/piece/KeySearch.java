@@ -65,6 +65,10 @@ public final class KeySearch {
       return new BitSet();
     }
     KeyPrints prints = keys.prints();
+    // Finding the range's ends would cost as much.
+    if (wanted.length <= 2) {
+      return probe(prints);
+    }
     int from = prints.start(range.getMin());
     int to = prints.end(range.getMax());
     if (wanted.length < (to - from) / KeyPrints.ROWS_PER_PROBE) {

@@ -1,6 +1,7 @@
 package aloof.storage.piece;
 
 import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
 import aloof.rpc.Network;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -88,6 +89,31 @@ public final class Packing {
       throw new Damage(PieceName.of(file.getRef()), "it can't be unpacked");
     }
     return file.toBuilder().setBytes(out).clearUnpackedBytes().build();
+  }
+
+  /** Cuts a sound, packed bundle into its slices, which stay packed and share its memory. */
+  public static List<PieceFile> slices(PieceFile bundle) {
+    ByteString bytes = bundle.getBytes();
+    ByteBuffer in = littleEndian(bytes.asReadOnlyByteBuffer());
+    List<PieceFile> slices = new ArrayList<>();
+    int at = Bundle.tableBytes(in);
+    Bundle.Source file = (from, length) -> bytes.substring(from, from + length);
+    for (PieceRef ref : Bundle.refs(PieceName.of(bundle.getRef()), bytes.size(), file)) {
+      PieceShape shape = PieceShape.unchecked(littleEndian(in.position(at)));
+      int end = at + shape.values();
+      for (int first = 0; first < shape.rows(); first += ROWS) {
+        end += 8 + 4 * in.getInt(end);
+      }
+      end += shape.size() - shape.textEnds();
+      slices.add(
+          PieceFile.newBuilder()
+              .setRef(ref)
+              .setBytes(bytes.substring(at, end))
+              .setUnpackedBytes(shape.size())
+              .build());
+      at = end;
+    }
+    return slices;
   }
 
   private static ByteString unpackPiece(ByteBuffer in, int mostBytes) {

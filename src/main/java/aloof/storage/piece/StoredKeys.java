@@ -11,7 +11,7 @@ import java.util.Map;
  */
 public final class StoredKeys {
   /** Fewer keys are quickly looked up in each piece. */
-  private static final int FEWEST_KEYS = 256;
+  private static final int FEWEST_KEYS = 32;
 
   /** Of more, so many pass the filter that it would not spare the pass. */
   private static final int MOST_KEYS = 16 << 10;
@@ -45,7 +45,7 @@ public final class StoredKeys {
     if (rows(missing) + spareRows > room) {
       missing = pieces;
       room = rows(pieces) * 5 / 4;
-      filter = new KeyFilter(room / 6, 1);
+      filter = new KeyFilter(room / 4, 1);
       added.clear();
     }
     for (Piece piece : missing) {

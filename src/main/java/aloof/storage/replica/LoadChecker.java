@@ -55,6 +55,9 @@ public final class LoadChecker {
   private final Scheduler scheduler;
   private final Map<Integer, StoredKeys> storedKeys = new ConcurrentHashMap<>();
 
+  /** The same for hundreds of a night's checks, and dearer than any one of them. */
+  private volatile Memo<List<List<ListedPiece>>> listing = new Memo<>();
+
   public LoadChecker(
       Schema schema,
       CatalogCache follower,
@@ -79,6 +82,8 @@ public final class LoadChecker {
 
   /** Readies the filters of the partitions whose loads this machine checks. */
   public void prepare(String self) {
+    // Its slices may have been spread since.
+    listing = new Memo<>();
     List<Integer> partitions = follower.ledBy(self);
     CatalogView view = follower.current(partitions);
     if (view.head().getLayout().getMachinesCount() < FILTERING_MACHINES) {
@@ -122,9 +127,10 @@ public final class LoadChecker {
                   .forEach(refs -> fetcher.ensure(view, refs));
               compared.stream()
                   .filter(PieceRef::getBundle)
-                  .forEach(bundle -> bundled.addAll(slices.cut(bundle, _ -> true)));
+                  .forEach(bundle -> bundled.addAll(slices.cutForCheck(bundle)));
               return compare(
                   view,
+                  request.getPatient(),
                   new TreeMap<>(Maps.transformValues(plain, refs -> fetcher.open(view, refs))),
                   request.getRivals());
             });
@@ -162,10 +168,7 @@ public final class LoadChecker {
         request.getHistory(),
         request.getMinPosition(),
         fresh.keySet(),
-        view -> {
-          requireQuick(view, List.of(), fresh.keySet(), request.getPatient());
-          return compare(view, fresh, request.getRivals());
-        });
+        view -> compare(view, request.getPatient(), fresh, request.getRivals()));
   }
 
   private void requireQuick(
@@ -178,11 +181,34 @@ public final class LoadChecker {
   }
 
   private LoadCheckReply compare(
-      CatalogView view, SortedMap<Integer, List<Piece>> fresh, RivalQuery rivals) {
+      CatalogView view, boolean patient, SortedMap<Integer, List<Piece>> fresh, RivalQuery rivals) {
+    if (fresh.isEmpty()) {
+      return LoadCheckReply.getDefaultInstance();
+    }
+    List<Integer> partitions = List.copyOf(fresh.keySet());
+    try {
+      List<List<ListedPiece>> stored =
+          listing.get(
+              List.of(view, partitions),
+              () -> {
+                requireQuick(view, List.of(), fresh.keySet(), patient);
+                return fetcher.visible(view, partitions, view.head().getPosition());
+              });
+      return compare(view, fresh, new ArrayList<>(stored), rivals);
+    } catch (Unavailable e) {
+      // A piece may have turned out damaged, and is fetched when it is listed again.
+      listing = new Memo<>();
+      throw e;
+    }
+  }
+
+  private LoadCheckReply compare(
+      CatalogView view,
+      SortedMap<Integer, List<Piece>> fresh,
+      List<List<ListedPiece>> stored,
+      RivalQuery rivals) {
     List<Integer> partitions = List.copyOf(fresh.keySet());
     List<List<Piece>> own = List.copyOf(fresh.values());
-    List<List<ListedPiece>> stored =
-        new ArrayList<>(fetcher.visible(view, partitions, view.head().getPosition()));
     boolean counting = rivals.equals(RivalQuery.getDefaultInstance());
     for (int i = 0; i < own.size() && !counting; i++) {
       if (own.get(i).stream().anyMatch(Piece::stamps)) {

@@ -19,13 +19,16 @@ import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Packing;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
+import aloof.storage.replica.TrailingCopies.Copy;
 import aloof.task.Scheduler;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** A node's answers to those who store pieces on it or fetch them from it. */
 public final class PieceService {
@@ -37,10 +40,14 @@ public final class PieceService {
   /** A smaller piece is not worth three system calls. */
   private static final long EVICT_FROM_BYTES = 128 << 10;
 
+  private static final PutReply PENDING =
+      PutReply.newBuilder().setOutcome(PutOutcome.PUT_PENDING).build();
+
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
   private final String self;
   private final PieceStore store;
+  private final SliceCache slices;
   private final CatalogCache follower;
   private final Sweeper sweeper;
   private final BankCaller peers;
@@ -50,17 +57,21 @@ public final class PieceService {
   // other.
   private final Intake relayedIntake;
   private final Intake finalIntake;
+  private final TrailingCopies trailing;
   private final AtomicInteger storeMicros = new AtomicInteger();
 
   public PieceService(
       String self,
       PieceStore store,
+      SliceCache slices,
       CatalogCache follower,
       Sweeper sweeper,
       BankCaller peers,
       Scheduler scheduler) {
     this.self = self;
     this.store = store;
+    this.slices = slices;
+    this.trailing = new TrailingCopies(this::ping, scheduler);
     this.follower = follower;
     this.sweeper = sweeper;
     this.peers = peers;
@@ -92,7 +103,7 @@ public final class PieceService {
   private PutReply put(PutRequest request) {
     long start = scheduler.nanos();
     Intake intake = intake(request.getRelaysCount() > 0);
-    long bytes = PieceLists.unpackedBytes(request.getFilesList());
+    long bytes = PieceLists.roomBytes(request.getFilesList());
     long lease =
         request.getLease() == 0 && bytes >= BankCaller.LARGE_PUT_BYTES
             ? intake.reserve(bytes, BankCalls.TRANSFER_TIMEOUT)
@@ -101,18 +112,64 @@ public final class PieceService {
   }
 
   private PutReply storeAndRelay(PutRequest request, long start) {
-    List<CompletableFuture<PutReply>> relayed =
-        request.getRelaysList().stream()
-            .map(relay -> scheduler.fork("relay", () -> relay(relay, request)))
-            .toList();
-    var reply = PutReply.newBuilder().setOutcome(store(request.getFilesList(), request.getFrees()));
-    reply.addStoreMicros(notePace(scheduler.nanos() - start));
-    for (CompletableFuture<PutReply> sent : relayed) {
-      PutReply answer = scheduler.join(sent);
-      reply.addRelayed(answer.getOutcome());
-      reply.addStoreMicros(Iterables.getFirst(answer.getStoreMicrosList(), 0));
+    List<Copy> copies = new ArrayList<>();
+    for (PutRequest.Relay relay : request.getRelaysList()) {
+      var sent = scheduler.fork("relay", () -> relay(relay, request));
+      copies.add(copy(relay.getMachine(), relay.getFilesList(), request, sent));
     }
+    boolean quick = request.getQuick() && copies.size() > 1;
+    var stored =
+        quick
+            ? scheduler.fork("store", () -> store(request, start))
+            : CompletableFuture.completedFuture(store(request, start));
+    int files = request.getFilesCount();
+    copies.addFirst(copy(self, IntStream.range(0, files).boxed().toList(), request, stored));
+    boolean trails = quick && trailing.awaitEnough(copies, files, request.getSerializedSize());
+    List<PutReply> answers =
+        copies.stream()
+            .map(copy -> trails && !copy.reply().isDone() ? PENDING : scheduler.join(copy.reply()))
+            .toList();
+    var reply = PutReply.newBuilder().setOutcome(answers.getFirst().getOutcome());
+    answers.stream().skip(1).forEach(answer -> reply.addRelayed(answer.getOutcome()));
+    answers.forEach(
+        answer -> reply.addStoreMicros(Iterables.getFirst(answer.getStoreMicrosList(), 0)));
     return reply.build();
+  }
+
+  private Copy copy(
+      String machine, List<Integer> files, PutRequest request, CompletableFuture<PutReply> reply) {
+    boolean first =
+        files.stream().anyMatch(file -> isFirstHolder(machine, request.getFiles(file).getRef()));
+    return new Copy(machine, files, first, reply);
+  }
+
+  private CompletableFuture<?> ping(String machine) {
+    return follower
+        .view()
+        .placement()
+        .machine(machine)
+        .<CompletableFuture<?>>map(known -> peers.ping(known.getAddress()))
+        .orElseGet(() -> CompletableFuture.failedFuture(unknown(machine)));
+  }
+
+  private static Unavailable unknown(String machine) {
+    return new Unavailable("This bank has no machine " + machine + ".");
+  }
+
+  private PutReply store(PutRequest request, long start) {
+    PutOutcome outcome = store(request.getFilesList(), request.getFrees());
+    for (PieceFile file : request.getFilesList()) {
+      if (outcome == PutOutcome.PUT_STORED
+          && request.getQuick()
+          && file.getRef().getBundle()
+          && isFirstHolder(self, file.getRef())) {
+        slices.expectCheck(file);
+      }
+    }
+    return PutReply.newBuilder()
+        .setOutcome(outcome)
+        .addStoreMicros(notePace(scheduler.nanos() - start))
+        .build();
   }
 
   /** One request's time says little, and a loader sees too few of them to average. */
@@ -149,17 +206,23 @@ public final class PieceService {
    * they would push out the third that is about to be indexed.
    */
   private boolean isReserve(PieceRef piece) {
-    Placement placement = follower.view().placement();
     return !piece.getBundle()
         && piece.getBytes() >= EVICT_FROM_BYTES
+        && piece.getPartition() < follower.view().placement().partitions()
+        && !isFirstHolder(self, piece);
+  }
+
+  private boolean isFirstHolder(String machine, PieceRef piece) {
+    Placement placement = follower.view().placement();
+    return piece.getPartition() >= 0
         && piece.getPartition() < placement.partitions()
-        && !placement.holders(piece.getPartition()).getFirst().getName().equals(self);
+        && placement.holders(piece.getPartition()).getFirst().getName().equals(machine);
   }
 
   /** The sender decides what follows a failure, and itself tries a machine that it can't spare. */
   private PutReply relay(PutRequest.Relay relay, PutRequest request) {
     String name = relay.getMachine();
-    var put = PutRequest.newBuilder().setFrees(request.getFrees());
+    var put = PutRequest.newBuilder().setFrees(request.getFrees()).setQuick(request.getQuick());
     relay.getFilesList().forEach(file -> put.addFiles(request.getFiles(file)));
     try {
       BankMachine machine =
@@ -168,7 +231,7 @@ public final class PieceService {
               .placement()
               .machine(name)
               .or(() -> follower.latest(List.of()).placement().machine(name))
-              .orElseThrow(() -> new Unavailable("This bank has no machine " + name + "."));
+              .orElseThrow(() -> unknown(name));
       // Asking for room would double the calls. This node's own intake bounds what it passes on.
       return peers.putUnasked(
           machine.getAddress(), put.build(), () -> follower.down().contains(name));

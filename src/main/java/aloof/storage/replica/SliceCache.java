@@ -4,6 +4,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.BundleSlice;
 import aloof.proto.BundleSlices;
+import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.SliceQuery;
 import aloof.rpc.Endpoint;
@@ -41,6 +42,12 @@ public final class SliceCache {
   /** How long a slice waits for its load's commit. */
   private static final Duration UNLISTED_LIFE = Duration.ofMinutes(2);
 
+  /** Room for a peak day's load of one machine. */
+  private static final long MOST_PACKED_BYTES = 128 << 20;
+
+  /** A bundle as it arrived. */
+  private record Packed(PieceFile file, long arrivedAt) {}
+
   private record Key(PieceName bundle, int partition) {}
 
   private record Entry(PieceRef ref, Piece piece, long arrivedAt) {}
@@ -52,6 +59,7 @@ public final class SliceCache {
   private final SerialQueue fetches;
   private final AtomicLong receivedBytes = new AtomicLong();
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<PieceName, Packed> unchecked = new ConcurrentHashMap<>();
 
   public SliceCache(
       PieceStore store, CatalogCache follower, BankCaller peers, Scheduler scheduler) {
@@ -80,9 +88,28 @@ public final class SliceCache {
     return reply.build();
   }
 
-  /** A stored bundle's slices for these partitions, packed for their way. */
-  List<BundleSlice> cut(PieceRef bundle, IntPredicate partitions) {
-    return store.slices(PieceName.of(bundle), partitions).stream()
+  /** Keeps a bundle that was just stored, so that its check need not read and pack it again. */
+  void expectCheck(PieceFile bundle) {
+    long kept = unchecked.values().stream().mapToLong(each -> each.file().getBytes().size()).sum();
+    if (bundle.getUnpackedBytes() > 0 && kept + bundle.getBytes().size() <= MOST_PACKED_BYTES) {
+      unchecked.put(PieceName.of(bundle.getRef()), new Packed(bundle, scheduler.nanos()));
+    }
+  }
+
+  /** All of a stored bundle's slices, packed for their way. */
+  List<BundleSlice> cutForCheck(PieceRef bundle) {
+    Packed arrived = unchecked.remove(PieceName.of(bundle));
+    return arrived == null
+        ? cut(bundle, _ -> true)
+        : packed(bundle, Packing.slices(arrived.file()));
+  }
+
+  private List<BundleSlice> cut(PieceRef bundle, IntPredicate partitions) {
+    return packed(bundle, store.slices(PieceName.of(bundle), partitions));
+  }
+
+  private static List<BundleSlice> packed(PieceRef bundle, List<PieceFile> slices) {
+    return slices.stream()
         .map(file -> BundleSlice.newBuilder().setBundle(bundle).setFile(Packing.pack(file)).build())
         .toList();
   }
@@ -205,6 +232,12 @@ public final class SliceCache {
   /** Drops the slices of bundles that the catalog is done with, or has not listed for a while. */
   public void sweep() {
     CatalogView view = follower.view();
+    unchecked
+        .entrySet()
+        .removeIf(
+            bundle ->
+                view.ended(bundle.getKey().ticket())
+                    || scheduler.nanos() - bundle.getValue().arrivedAt() > UNLISTED_LIFE.toNanos());
     Set<PieceName> listed =
         view.head().getBundlesList().stream().map(PieceName::of).collect(Collectors.toSet());
     entries

@@ -72,6 +72,17 @@ class PackingTest {
   }
 
   @Test
+  void aPackedBundleIsCutIntoItsPackedSlices() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed);
+      List<PieceFile> slices = IntStream.range(0, 3).mapToObj(p -> anyPiece(p, random)).toList();
+      assertEquals(
+          slices.stream().map(Packing::pack).toList(),
+          Packing.slices(Packing.pack(Bundle.pack(slices, 1))));
+    }
+  }
+
+  @Test
   void aFlippedBitIsCaughtOrChangesNothing() {
     int caught = 0;
     for (int seed = 0; seed < 2000; seed++) {

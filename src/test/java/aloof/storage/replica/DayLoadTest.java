@@ -14,16 +14,19 @@ import aloof.storage.load.ExpiryCount;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every machine loads its day at once, and the oldest day expires. All times are simulated. */
@@ -87,6 +90,54 @@ class DayLoadTest {
     // A load's rows must reach each machine, and nothing else goes there.
     assertTrue(bank.steps.calls.count(BankCalls.CHECK_SLICES) <= size * size);
     assertTrue(entries.size() <= 16 + size / 2, entries.size() + " entries");
+  }
+
+  @Test
+  void theLoadersOwnMachineKeepsItsBundleAndPassesItOn() {
+    SimBank bank = bank(8);
+    bank.steps.local = bank.name(6);
+    bank.steps.sentBytes.clear();
+    long before = bank.diskBytes();
+    assertEquals(200, bank.load(bank.client, bank.zeros(0, 150_000)).getReplaced());
+    long copy = (bank.diskBytes() - before) / 3;
+    assertTrue(bank.steps.sentBytes.count(bank.name(6)) >= 2 * copy);
+    bank.disks.keySet().stream()
+        .filter(node -> !node.equals(bank.name(6)))
+        .forEach(node -> assertTrue(bank.steps.sentBytes.count(node) < copy / 100, node));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "5,false", "5,true"})
+  void aSlowMachineSetsNoPaceAndGetsItsCopiesLater(int size, boolean bundling) {
+    for (int slow = 0; slow < size; slow++) {
+      SimBank bank = bank(size).bundling(bundling);
+      // A lone bundle's keeper has no peer to be compared with.
+      if (bundling && bank.bank().holders(3).getFirst().equals(bank.name(slow))) {
+        continue;
+      }
+      bank.steps.slow.add(bank.name(slow));
+      Set<String> old = bank.copies().keySet();
+      long start = bank.sim.nanos();
+      assertEquals(50, bank.load(day(bank, 150, 400, 2)).getReplaced());
+      Duration took = Duration.ofNanos(bank.sim.nanos() - start);
+      assertTrue(took.toSeconds() < 6, slow + " took " + took);
+      for (String file : Sets.difference(bank.copies().keySet(), old)) {
+        long synced = bank.disks.values().stream().filter(d -> d.holdsDurably(file)).count();
+        assertTrue(synced >= 2, file);
+      }
+      bank.steps.slow.clear();
+      bank.awaitHealthy();
+      bank.assertEveryFileHasThreeCopies();
+    }
+  }
+
+  @Test
+  void twoSlowHoldersAreWaitedFor() {
+    SimBank bank = bank(3);
+    bank.steps.slow.addAll(List.of(bank.name(1), bank.name(2)));
+    long start = bank.sim.nanos();
+    bank.load(day(bank, 200, 400, 2));
+    assertTrue(bank.sim.nanos() - start >= Duration.ofMinutes(1).toNanos());
   }
 
   private static LoadReceipt expireAfter(SimBank bank, ExpiryCount count, int recounts) {

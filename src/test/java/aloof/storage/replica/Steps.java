@@ -14,6 +14,7 @@ import com.google.protobuf.Message;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,12 @@ final class Steps {
   Predicate<CatalogCommand> withhold = _ -> false;
 
   final List<CatalogCommand> withheld = new ArrayList<>();
+
+  /** These machines take a minute over each step's request, and answer all else at once. */
+  final Set<String> slow = new HashSet<>();
+
+  /** The machine on the host of every client. */
+  String local = "";
 
   private int strikeAt = -1;
   private Consumer<SimProcess> fault;
@@ -94,7 +101,18 @@ final class Steps {
         (_, method, arguments) -> {
           if (method.getName().equals("serve") && CALLS.contains(arguments[0])) {
             var handler = (BiFunction<Caller, Object, Object>) arguments[1];
-            arguments[1] = handler.andThen(reply -> take("handle", process, reply));
+            boolean ofStore = !BankCalls.COMMAND.equals(arguments[0]);
+            arguments[1] =
+                (BiFunction<Caller, Object, Object>)
+                    (caller, request) -> {
+                      if (ofStore && slow.contains(process.name())) {
+                        process.sleep(Duration.ofMinutes(1));
+                      }
+                      return take("handle", process, handler.apply(caller, request));
+                    };
+          }
+          if (method.getName().equals("isLocal")) {
+            return arguments[0].equals(local);
           }
           if (method.getName().equals("call")) {
             if (arguments[2] instanceof CatalogCommand command && withhold.test(command)) {

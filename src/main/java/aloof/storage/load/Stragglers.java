@@ -1,0 +1,68 @@
+package aloof.storage.load;
+
+import aloof.task.Scheduler;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Tells a slow machine from a busy bank: it is among the last tenth of those that were asked, and
+ * long behind the rest. Safe for many threads.
+ */
+public final class Stragglers {
+  /**
+   * About what a second holder takes to read a partition's ids from its disk. Waiting as long as
+   * the cure would take costs at most twice the best choice in hindsight.
+   */
+  private static final Duration STAND_IN_TIME = Duration.ofMillis(1500);
+
+  private final Scheduler scheduler;
+  private final Set<String> asked = new HashSet<>();
+  private final Multiset<String> owing = HashMultiset.create();
+  private final Set<String> late = new HashSet<>();
+  private long firstAskedAt;
+  private long tailAt;
+  private boolean inTail;
+
+  Stragglers(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** How long to wait for the last machine, once the others have taken this long. */
+  public static Duration patience(long othersNanos) {
+    return STAND_IN_TIME.plusNanos(othersNanos / 2);
+  }
+
+  synchronized void asked(String machine) {
+    if (asked.isEmpty()) {
+      firstAskedAt = scheduler.nanos();
+    }
+    asked.add(machine);
+    owing.add(machine);
+    noteTail();
+  }
+
+  synchronized void answered(String machine) {
+    owing.remove(machine);
+    noteTail();
+  }
+
+  private void noteTail() {
+    int left = owing.elementSet().size();
+    boolean tail = left > 0 && left < asked.size() && left <= Math.ceilDiv(asked.size(), 10);
+    if (tail && !inTail) {
+      tailAt = scheduler.nanos();
+    }
+    inTail = tail;
+  }
+
+  /** Once so, always so. */
+  synchronized boolean isLate(String machine) {
+    if (inTail && scheduler.nanos() - tailAt > patience(tailAt - firstAskedAt).toNanos()) {
+      late.addAll(owing);
+    }
+    return late.contains(machine);
+  }
+}
