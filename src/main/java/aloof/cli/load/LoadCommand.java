@@ -110,6 +110,8 @@ abstract class LoadCommand implements Runnable {
         var _ = Feed.parse(completes);
       }
       countAhead(expiry);
+      // A load's key needs this text, whose first making takes a twentieth of a day's load.
+      var _ = options.toString();
       new Standby(opened.get(), bank, waitFor).await();
     }
     if (files != null && sql == null) {

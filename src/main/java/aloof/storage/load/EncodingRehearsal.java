@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 
 /** Does to some rows all that a {@link Load} does before it sends them, and drops the result. */
 public final class EncodingRehearsal {
-  private static final int PARTITIONS = 32;
+  /** So that what is done once for each piece gets compiled too, as a large bank needs. */
+  private static final int PARTITIONS = 128;
 
   private EncodingRehearsal() {}
 

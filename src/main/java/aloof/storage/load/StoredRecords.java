@@ -27,6 +27,7 @@ import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.Etags;
 import aloof.storage.piece.IdKeys;
 import aloof.task.Scheduler;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
@@ -191,7 +192,8 @@ public final class StoredRecords {
   }
 
   /**
-   * By a sample. Ids are hashed to partitions, so in a large bank one partition will do.
+   * By a sample. Ids are hashed to partitions, so in a large bank one partition will do. It is one
+   * of this host's, or all of a night's loaders would ask the same machine.
    *
    * @param features those to take a large sample of, or none for a small one of all
    */
@@ -201,8 +203,9 @@ public final class StoredRecords {
       if (position(state) == 0) {
         return new ValueSizes();
       }
+      List<Integer> near = Target.following(state, peers, scheduler).get().ledFromHere(0, peers);
       Optional<ValueSizes> sizes =
-          sizes(state, features, List.of(0))
+          sizes(state, features, List.of(Iterables.getFirst(near, 0)))
               .filter(first -> first.records() >= ValueSizes.sample(features.size()) / 2)
               .or(() -> sizes(state, features, all(state)));
       if (sizes.isPresent()) {

@@ -39,6 +39,9 @@ import java.util.stream.IntStream;
 public record RecordService(NodeHoldings holdings) {
   private static final long DAY_SECONDS = 86_400;
 
+  /** A large sample of a large partition takes this many rows from each page that it reads. */
+  private static final int SAMPLED_RUN = 16;
+
   public void serve(Endpoint endpoint) {
     endpoint.serve(
         BankCalls.FIND, (caller, query) -> findAll(caller, List.of(query)).getFirst().getRecord());
@@ -127,8 +130,10 @@ public record RecordService(NodeHoldings holdings) {
         1
             + pieces.stream().mapToLong(stored -> stored.live().count()).sum()
                 / ValueSizes.sample(chosen.size());
+    int run = !chosen.isEmpty() && step > SAMPLED_RUN ? SAMPLED_RUN : 1;
     var sizes = new ValueSizes();
     long row = 0;
+    long visited = 0;
     for (Stored stored : pieces) {
       double[] values = new double[stored.piece().features()];
       List<String> all = stored.columns().getNamesList();
@@ -137,7 +142,7 @@ public record RecordService(NodeHoldings holdings) {
               .filter(f -> chosen.isEmpty() || chosen.contains(all.get(f)))
               .toArray();
       List<String> names = IntStream.of(columns).mapToObj(all::get).toList();
-      for (; row < stored.piece().count(); row += step) {
+      for (; row < stored.piece().count(); row += ++visited % run == 0 ? (step - 1) * run + 1 : 1) {
         if (!stored.live().dead().get((int) row)) {
           stored.piece().read((int) row, 1, values);
           sizes.add(names, IntStream.of(columns).mapToDouble(f -> values[f]).toArray());
