@@ -48,7 +48,7 @@ final class Calling implements Wire.End {
           .execute(
               () -> {
                 try {
-                  reply.complete(Method.parse(method.reply(), message));
+                  reply.complete(Messages.parse(method.reply(), message));
                 } catch (RuntimeException | Error e) {
                   reply.completeExceptionally(new Unavailable(address + " answered badly.", e));
                 }

@@ -98,7 +98,7 @@ record Dial(
       return;
     }
     try {
-      socket.pipeline().addLast(tls.toServer(socket, serverName(), target.getPort()), wire);
+      socket.pipeline().addLast(tls.toServer(socket, wire, serverName(), target.getPort()), wire);
       wire.greet(hello.toFrame());
     } catch (RuntimeException e) {
       Connection.cut(socket);

@@ -1,7 +1,5 @@
 package aloof.rpc;
 
-import aloof.model.Unavailable;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -64,14 +62,5 @@ public record Method<Q extends Message, R extends Message>(
   public boolean admits(Caller caller) {
     return callers.contains(caller.role())
         && !(ownOnly.contains(caller.role()) && caller.isGivenOut());
-  }
-
-  @SuppressWarnings("unchecked") // A message's parser makes messages of its class.
-  static <M extends Message> M parse(M kind, byte[] bytes) {
-    try {
-      return (M) kind.getParserForType().parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
-      throw new Unavailable("A message can't be read.", e);
-    }
   }
 }

@@ -63,7 +63,7 @@ final class SilenceWatch {
     }
     Traffic.Bytes now = wire.meter.bytes();
     silentTicks = now.received() == before.received() && wire.isReading() ? silentTicks + 1 : 0;
-    int allowed = wire.isWelcomed() || now.received() == 0 ? TICKS_TO_CLOSE : TICKS_TO_GREET;
+    int allowed = wire.isShakingHands() ? TICKS_TO_GREET : TICKS_TO_CLOSE;
     if (silentTicks >= allowed) {
       wire.close(Failure.noAnswer("silent for " + allowed * TICK_MILLIS / 1000 + " s"));
     } else if (wire.isWelcomed() && now.sent() == before.sent()) {

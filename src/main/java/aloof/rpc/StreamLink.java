@@ -98,7 +98,7 @@ final class StreamLink<I extends Message, M extends Message> implements Link<M>,
           if (unreadBytes.getAndAdd(-weight) > MOST_UNREAD_BYTES) {
             wire.loop().execute(this::readIfThereIsRoom);
           }
-          receiver.accept(Method.parse(inbound, message));
+          receiver.accept(Messages.parseInPlace(inbound, message));
         });
   }
 

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
@@ -57,25 +58,25 @@ final class TlsContext {
     return built.context();
   }
 
-  /** Its first answer shows that this process lives, and so waits behind no other's certificate. */
-  SslHandler toClient(Channel socket, Meter meter) {
-    return watched(
-        socket,
-        current()
-            .newHandler(
-                socket.alloc(),
-                task -> {
-                  if (meter.bytes().sent() == 0) {
-                    task.run();
-                  } else {
-                    Loops.HANDSHAKES.execute(task);
-                  }
-                }));
+  SslHandler toClient(Channel socket, Wire wire) {
+    return watched(socket, current().newHandler(socket.alloc(), steps(wire)));
+  }
+
+  /** A server's first answer shows that it lives, and so waits behind no other's certificate. */
+  private static Executor steps(Wire wire) {
+    return step -> {
+      wire.notePeer();
+      if (wire.meter.bytes().sent() == 0) {
+        step.run();
+      } else {
+        Loops.HANDSHAKES.execute(step);
+      }
+    };
   }
 
   /** Firewalls admit by the server's name. Netty sends it only if it has a dot. */
-  SslHandler toServer(Channel socket, String host, int port) {
-    SslHandler tls = current().newHandler(socket.alloc(), host, port, Loops.HANDSHAKES);
+  SslHandler toServer(Channel socket, Wire wire, String host, int port) {
+    SslHandler tls = current().newHandler(socket.alloc(), host, port, steps(wire));
     if (!InetAddresses.isInetAddress(host)) {
       SSLParameters parameters = tls.engine().getSSLParameters();
       parameters.setServerNames(List.of(new SNIHostName(host)));
@@ -87,6 +88,8 @@ final class TlsContext {
   private static SslHandler watched(Channel socket, SslHandler tls) {
     // SilenceWatch ends a handshake that hangs, and not by the clock.
     tls.setHandshakeTimeoutMillis(0);
+    // An Outbox gathers its own batches, which are then encrypted in one piece.
+    tls.setWrapDataSize(0);
     var _ =
         tls.handshakeFuture()
             .addListener(

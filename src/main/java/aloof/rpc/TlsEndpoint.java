@@ -106,7 +106,7 @@ public final class TlsEndpoint implements Endpoint, Suspendable, AutoCloseable {
   private void equip(Channel socket) {
     Wire wire = new Reception(socket.eventLoop(), (on, hello) -> welcome(socket, on, hello)).wire;
     Connection.equip(socket, wire.meter, traffic, credentials);
-    socket.pipeline().addLast(tls.toClient(socket, wire.meter), wire);
+    socket.pipeline().addLast(tls.toClient(socket, wire), wire);
     sockets.add(socket);
     var _ = socket.closeFuture().addListener(_ -> sockets.remove(socket));
     if (closed) {
@@ -210,7 +210,7 @@ public final class TlsEndpoint implements Endpoint, Suspendable, AutoCloseable {
             method,
             Stream.generate(() -> new Lane(method.handling())).limit(Method.MOST_LANES).toList(),
             (peer, request) ->
-                handler.apply(passGuard(peer, method), Method.parse(method.request(), request))));
+                handler.apply(passGuard(peer, method), Messages.parse(method.request(), request))));
   }
 
   /** Accepts streams. The acceptor gets each new link and returns the receiver of its messages. */

@@ -42,6 +42,7 @@ final class Wire extends ByteToMessageDecoder {
   private volatile EventLoop loop;
   private End end;
   private @Nullable Channel socket;
+  private boolean peerHeard;
   private boolean welcomed;
   private boolean flushing;
   private boolean closed;
@@ -94,6 +95,15 @@ final class Wire extends ByteToMessageDecoder {
   void open() {
     welcomed = true;
     flushSoon();
+  }
+
+  /** Notes that the peer has taken up the handshake. A proxy's answer doesn't show that. */
+  void notePeer() {
+    peerHeard = true;
+  }
+
+  boolean isShakingHands() {
+    return peerHeard && !welcomed;
   }
 
   boolean isWelcomed() {

@@ -30,13 +30,21 @@ final class Workers implements Executor {
       }
       summoned = true;
     }
-    Loops.THREADS.execute(this::work);
+    try {
+      Loops.THREADS.execute(this::work);
+    } catch (OutOfMemoryError e) {
+      // The system has no thread to spare. The next task tries again.
+      arrive();
+      throw e;
+    }
+  }
+
+  private synchronized void arrive() {
+    summoned = false;
   }
 
   private void work() {
-    synchronized (this) {
-      summoned = false;
-    }
+    arrive();
     for (Runnable task = next(); task != null; task = next()) {
       summon();
       task.run();

@@ -21,6 +21,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,7 @@ final class Appender extends LogAppenderBase {
     long next = getFollower().getNextIndex();
     if (next == 0 || getPrevious(next) != null) {
       for (int bytes = 0; bytes < BATCH_BYTES; ) {
-        LogEntryProto entry = getRaftLog().get(next + entries.size());
+        LogEntryProto entry = read(next + entries.size());
         if (entry == null) {
           break;
         }
@@ -117,6 +118,18 @@ final class Appender extends LogAppenderBase {
     } else if (getFollower().getLastRpcResponseTime().elapsedTimeMs() < 2 * HEARTBEAT_MILLIS) {
       // What it lacks has been purged. A silent follower gets only heartbeats until it is back.
       sendSnapshot();
+    }
+  }
+
+  /** Null if the log lacks it. Ratis reads a file outside its lock, so a purge may come between. */
+  private @Nullable LogEntryProto read(long index) throws RaftLogIOException {
+    try {
+      return getRaftLog().get(index);
+    } catch (RaftLogIOException e) {
+      if (getRaftLog().getTermIndex(index) == null) {
+        return null;
+      }
+      throw e;
     }
   }
 

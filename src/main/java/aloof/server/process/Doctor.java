@@ -92,6 +92,7 @@ public final class Doctor {
     doctor.files.trafficRecord(doctor.data).ifPresent(doctor::traffic);
     doctor.ports();
     credentials.ifPresent(doctor::peers);
+    doctor.bursts();
     doctor.vectors();
     doctor.seal();
     return doctor.findings;
@@ -382,6 +383,27 @@ public final class Doctor {
           "seal",
           Grade.WARN,
           "A dishonest coordinator could read all candidates. Have every bank set member_authorities.");
+    }
+  }
+
+  private void bursts() {
+    if (restartsSlowly(Path.of("/proc/sys/net/ipv4"))) {
+      report(
+          "network",
+          Grade.WARN,
+          "After each pause TCP starts slowly, so a run's messages to other sites take up to six"
+              + " times as long. Install deploy/60-aloof.conf in /etc/sysctl.d.");
+    }
+  }
+
+  /** Linux leaves that to BBR, which keeps its pace over a pause. */
+  static boolean restartsSlowly(Path settings) {
+    try {
+      return Files.readAllLines(settings.resolve("tcp_slow_start_after_idle")).equals(List.of("1"))
+          && !Files.readAllLines(settings.resolve("tcp_congestion_control")).equals(List.of("bbr"));
+    } catch (IOException _) {
+      // Not Linux.
+      return false;
     }
   }
 

@@ -7,17 +7,22 @@ import aloof.raft.FeatureLevel;
 import aloof.raft.StateMachine;
 import aloof.raft.ratis.TestRaftGroup.Node;
 import com.google.protobuf.ByteString;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 
-/** Three races that hang Ratis 3.3.0, each held at its worst moment. */
+/** Races that hang or trip Ratis 3.3.0, each held at its worst moment. */
 final class RatisFaultsTest {
   private static final String WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
 
@@ -112,6 +117,54 @@ final class RatisFaultsTest {
       group.isolate(slow);
       group.eventually("an answer to each append", () -> group.openAppends.get() == 0);
     }
+  }
+
+  @Test
+  void aPurgeWhileAFollowersEntriesAreReadDoesNotEndItsAppender() throws Exception {
+    try (TestRaftGroup group = new TestRaftGroup(root, "a", "b", "c").up()) {
+      Node leader = group.leader();
+      String slow = group.followers().getFirst();
+      group.kill(slow);
+      leader.add("first " + "x".repeat(1 << 20));
+      RaftLog log = leader.log.replica().raftLog();
+      long missing = log.getNextIndex() - 1;
+      leader.add("second");
+      Object segment = invoke(invoke(log, "getRaftLogCache"), "getSegment", missing);
+      File file = (File) invoke(segment, "getFile");
+      group.eventually("a closed file", file::exists);
+      Thread appender;
+      // A read takes this lock after it has left the log's own, and before it opens the file.
+      synchronized (segment) {
+        group.eventually(
+            "a read of the file",
+            () -> {
+              invoke(segment, "evictCache");
+              return waitingIn("loadCache").isPresent();
+            });
+        appender = waitingIn("loadCache").orElseThrow();
+        group.fill(leader);
+        group.eventually("the purge", () -> !file.exists());
+      }
+      group.start(slow);
+      assertEquals(leader.read(), group.node(slow).read());
+      assertTrue(appender.isAlive());
+    }
+  }
+
+  private static Object invoke(Object target, String name, Object... arguments) {
+    Class<?>[] types = arguments.length == 0 ? new Class<?>[0] : new Class<?>[] {long.class};
+    return ReflectionSupport.invokeMethod(
+        ReflectionSupport.findMethod(target.getClass(), name, types).orElseThrow(),
+        target,
+        arguments);
+  }
+
+  private static Optional<Thread> waitingIn(String method) {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(
+            each -> each.getValue().length > 0 && each.getValue()[0].getMethodName().equals(method))
+        .map(Map.Entry::getKey)
+        .findAny();
   }
 
   /** Stops the only member in another thread, and returns that once it waits in this method. */

@@ -22,6 +22,8 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway's machine, before anything is started. */
 class DoctorTest {
@@ -49,6 +51,15 @@ class DoctorTest {
   @Test
   void peersThatAreYetToStartAreNothingToMend() {
     assertEquals(List.of(), failedChecks());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, cubic, true", "0, cubic, false", "1, bbr, false"})
+  void itNoticesTcpThatStartsSlowlyAfterEachPause(String restart, String control, boolean slow)
+      throws IOException {
+    Files.writeString(dir.resolve("tcp_slow_start_after_idle"), restart + "\n");
+    Files.writeString(dir.resolve("tcp_congestion_control"), control + "\n");
+    assertEquals(slow, Doctor.restartsSlowly(dir));
   }
 
   @Test
