@@ -102,6 +102,7 @@ class RolesTest {
     assertEquals(
         Set.of(
             "Method.<init>",
+            "Method.with",
             "BankCalls.method",
             "BackupService.method",
             "LoadConfirmer.relayed",
