@@ -17,6 +17,7 @@ export function RunDetail({ run }: { run: Run }) {
   return (
     <>
       <Summary key={run.run} run={run} />
+      <Timeline run={run} />
       <div className="halves">
         <div className="view">
           <Rungs run={run} />
@@ -33,7 +34,6 @@ export function RunDetail({ run }: { run: Run }) {
           <Banks run={run} />
         </div>
       </div>
-      <Timeline run={run} />
     </>
   );
 }

@@ -37,7 +37,8 @@ final class TimelineKeeper {
   /** Gathering waits for the group's other lists, so as not to slow them. */
   private static final Duration GROUP_WAIT = Duration.ofMinutes(1);
 
-  private static final Duration BANK_WAIT = Duration.ofSeconds(30);
+  /** A bank that takes longer keeps what it has gathered, and is asked again. */
+  private static final Duration BANK_WAIT = Duration.ofSeconds(7);
 
   /** Shorter than the reader's call. */
   private static final Duration READER_WAIT = Duration.ofSeconds(8);

@@ -165,7 +165,7 @@ public record TimelineJson(
         seconds(last.span.getFinished()),
         last.lane.getName(),
         timeline.getEnded() && timeline.getLanesCount() > 1
-            ? new Causes(timeline, began, last.span.getFinished()).whyLast(last.lane)
+            ? new Causes(timeline, last.span.getBegan(), last.span.getFinished()).whyLast(last.lane)
             : null,
         shares(Spent.of(timeline, finishes.stream().map(Finish::lane).toList(), began, ninety)));
   }
@@ -190,9 +190,7 @@ public record TimelineJson(
     return new TimelineLane(
         lane.getName(),
         isBank ? seconds(lane.getAloneMillis()) : null,
-        (isBank || !lane.hasTimes())
-            ? null
-            : seconds(Math.round(lane.getCores() * whole.on(Activity.COMPUTING, Activity.SENDING))),
+        (isBank || !lane.hasTimes()) ? null : seconds(lane.getCpuMillis()),
         (timeline.getEnded() && !lane.hasTimes()) ? true : null,
         shares(whole),
         spans(timeline, lane).stream()

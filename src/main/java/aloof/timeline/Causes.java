@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Says why a lane was slow, by what it spent more time on than the typical one. */
@@ -38,7 +39,7 @@ public final class Causes {
 
     double millis(Spent spent) {
       return switch (this) {
-        case UNRECORDED -> -spent.recorded();
+        case UNRECORDED -> spent.unrecorded();
         case LOST -> spent.on(Activity.LOST_TO_HOST);
         case CROWDED -> spent.on(Activity.OTHER_PROGRAMS);
         case DISK -> spent.on(Activity.DISK);
@@ -64,10 +65,21 @@ public final class Causes {
     return Spent.of(timeline, List.of(lane), from, to);
   }
 
-  /** Over the median of the other lanes. */
+  /**
+   * Processes that share cores are each other's other programs, and have the same idle time. So
+   * other programs count only as far as they have left a lane less of that.
+   */
   private double excess(Lane lane, Cause cause) {
-    Double own = cause.millis(spent(lane));
-    List<Double> others = new ArrayList<>(all.stream().map(cause::millis).toList());
+    double more = overMedian(lane, cause::millis);
+    return cause == Cause.CROWDED
+        ? Math.min(more, -overMedian(lane, spent -> spent.on(Activity.WAITING)))
+        : more;
+  }
+
+  /** Of the other lanes. */
+  private double overMedian(Lane lane, Function<Spent, Double> measure) {
+    Double own = measure.apply(spent(lane));
+    List<Double> others = new ArrayList<>(all.stream().map(measure).toList());
     others.remove(own);
     return others.isEmpty() ? 0 : own - Quantiles.median().compute(others);
   }

@@ -45,7 +45,8 @@ record Counters(
             rest);
     double scale = (rest - lost) / (others + disk + asleep);
 
-    long[] spent = new long[Activity.COUNT];
+    long[] spent = new long[Usage.CPU + 1];
+    spent[Usage.CPU] = Math.round(cpu);
     spent[Activity.COMPUTING.place()] = Math.round(own - sending);
     spent[Activity.SENDING.place()] = Math.round(sending);
     spent[Activity.DISK.place()] = Math.round(disk * scale);

@@ -13,7 +13,6 @@ import aloof.rpc.Role;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,16 +36,7 @@ public record MachinePoll(Network network, Scheduler scheduler) {
   public List<Lane> ask(List<String> addresses, TimesQuery query) {
     List<CompletableFuture<TimesReply>> replies =
         addresses.stream().map(address -> ask(address, query)).toList();
-    return replies.stream()
-        .map(this::await)
-        .map(
-            reply ->
-                reply
-                    .map(
-                        r ->
-                            Lane.newBuilder().setTimes(r.getTimes()).setCores(r.getCores()).build())
-                    .orElse(Lane.getDefaultInstance()))
-        .toList();
+    return replies.stream().map(this::lane).toList();
   }
 
   /**
@@ -74,11 +64,15 @@ public record MachinePoll(Network network, Scheduler scheduler) {
     return scheduler.now().toEpochMilli();
   }
 
-  private Optional<TimesReply> await(CompletableFuture<TimesReply> call) {
+  private Lane lane(CompletableFuture<TimesReply> call) {
     try {
-      return Optional.of(scheduler.join(call));
+      TimesReply reply = scheduler.join(call);
+      return Lane.newBuilder()
+          .setTimes(reply.getTimes())
+          .setCpuMillis(reply.getCpuMillis())
+          .build();
     } catch (Unavailable | Refusal _) {
-      return Optional.empty();
+      return Lane.getDefaultInstance();
     }
   }
 

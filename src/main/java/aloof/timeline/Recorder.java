@@ -123,7 +123,13 @@ public final class Recorder implements Marks {
           .setLoad(Tracks.of(usage, origin, query.getLoadsFrom(), query.getLoadsTo()))
           .setPause(Tracks.of(usage, origin, query.getLoadsTo(), 0));
     }
-    return TimesReply.newBuilder().setTimes(times).setNow(now).setCores(usage.cores()).build();
+    long cpuBefore = usage.upTo(origin)[Usage.CPU];
+    long cpu = usage.upTo(origin + query.getMillis() * NANOS_A_MILLI)[Usage.CPU] - cpuBefore;
+    return TimesReply.newBuilder()
+        .setTimes(times)
+        .setNow(now)
+        .setCpuMillis(cpu / NANOS_A_MILLI)
+        .build();
   }
 
   /** What outlasts the run ends with it. */

@@ -10,6 +10,7 @@ import java.util.List;
 /** The milliseconds that some lanes spent on each activity, and for what they waited. */
 public final class Spent {
   private final double[] millis = new double[Activity.COUNT];
+  private double covered;
   private double forLoader;
   private double forOwnBank;
   private double forOtherBanks;
@@ -66,6 +67,7 @@ public final class Spent {
       long start = Math.max(from, edge);
       long end = Math.min(Math.min(to, track.getTo()), edge + track.getSliceMillis());
       if (start < end) {
+        covered += (double) (end - start);
         double active = 0;
         double waiting = 0;
         for (Activity kind : Activity.values()) {
@@ -110,9 +112,13 @@ public final class Spent {
     return Arrays.stream(kinds).mapToDouble(kind -> millis[kind.place()]).sum();
   }
 
-  /** Less than the time, if a process was not running or has lost its record. */
   public double recorded() {
     return on(Activity.values());
+  }
+
+  /** While a process was not running, or before it lost its record. */
+  public double unrecorded() {
+    return covered - recorded();
   }
 
   public double forLoader() {

@@ -12,7 +12,7 @@ final class UsageLog {
   private final NavigableMap<Long, long[]> totals = new TreeMap<>();
 
   UsageLog(long nanos) {
-    totals.put(nanos, new long[Activity.COUNT]);
+    totals.put(nanos, new long[Usage.CPU + 1]);
   }
 
   /** Adds the time since the last call. */

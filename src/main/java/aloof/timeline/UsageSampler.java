@@ -43,11 +43,6 @@ public final class UsageSampler implements Usage {
   }
 
   @Override
-  public int cores() {
-    return cores;
-  }
-
-  @Override
   public void watchClosely() {
     long now = System.nanoTime();
     boolean wasIdle = now - closelyUntil >= 0;

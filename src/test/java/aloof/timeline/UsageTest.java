@@ -15,6 +15,7 @@ class UsageTest {
     long[] n = Arrays.stream(counters).map(each -> each * MILLI).toArray();
     Counters after = new Counters(1000 * MILLI, n[0], n[1], n[2], n[3], n[4], n[5], n[6]);
     return Arrays.stream(after.since(new Counters(0, 0, 0, 0, 0, 0, 0, 0), cores))
+        .limit(Activity.COUNT)
         .map(nanos -> Math.round((double) nanos / MILLI))
         .toArray();
   }
@@ -60,7 +61,7 @@ class UsageTest {
   void thinningKeepsTheTotals() {
     UsageLog log = new UsageLog(0);
     for (long sample = 1; sample <= 100_000; sample++) {
-      log.add(sample * 1000, new long[] {300, 0, 0, 0, 0, 700});
+      log.add(sample * 1000, new long[] {300, 0, 0, 0, 0, 700, 300});
     }
     assertEquals(450, log.upTo(1500)[0]);
     assertEquals(0, log.upTo(-5)[0]);
