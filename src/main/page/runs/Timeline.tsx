@@ -10,6 +10,8 @@ import { ACTIVITIES, Lanes, moment } from './Lanes';
 
 type Answer = Schemas['Timeline'];
 
+const EXPLAINED = 5;
+
 /** Where a run's time went: by bank, or by the reader's own machines. */
 export function Timeline({ run }: { run: Run }) {
   const { params } = usePlace();
@@ -45,15 +47,17 @@ function Watched({ run: { run, status }, byMachine }: { run: Run; byMachine: boo
 }
 
 function Shown({ timeline }: { timeline: Answer }) {
+  const further = timeline.stragglers.slice(EXPLAINED);
   const waits = timeline.shares?.waitingFor;
   return (
     <>
       <div id="stragglers">
-        {timeline.stragglers.map(({ name, reason }) => (
+        {timeline.stragglers.slice(0, EXPLAINED).map(({ name, reason }) => (
           <Notice key={name} tone="warn" title={`${name}:`}>
             {reason}
           </Notice>
         ))}
+        {further.length > 0 && <Hint>Also {further.map(({ name }) => name).join(', ')}.</Hint>}
       </div>
       <Phases timeline={timeline} />
       <Hint>

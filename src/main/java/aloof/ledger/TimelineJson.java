@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -41,7 +42,7 @@ public record TimelineJson(
         @Nullable Shares shares,
     @JsonPropertyDescription("Those of the coordinator that led at the end.")
         @Nullable Shares coordinator,
-    List<Straggler> stragglers,
+    @JsonPropertyDescription("The worst first.") List<Straggler> stragglers,
     List<TimelineLane> lanes) {
 
   public record TimelinePhase(
@@ -176,12 +177,17 @@ public record TimelineJson(
   }
 
   private static List<Straggler> stragglers(Timeline timeline) {
-    List<Straggler> found = new ArrayList<>();
-    Causes inRun = new Causes(timeline, 0, timeline.getMillis());
+    Causes causes = new Causes(timeline, 0, timeline.getMillis());
+    Map<Straggler, Double> weights = new LinkedHashMap<>();
     for (Lane lane : timeline.getLanesList()) {
-      inRun.straggled(lane).ifPresent(why -> found.add(new Straggler(lane.getName(), why)));
+      causes
+          .straggled(lane)
+          .ifPresent(why -> weights.put(new Straggler(lane.getName(), why), causes.weight(lane)));
     }
-    return found;
+    return weights.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static TimelineLane lane(Timeline timeline, Lane lane, boolean isBank) {

@@ -2,7 +2,6 @@ package aloof.timeline;
 
 import aloof.proto.Lane;
 import aloof.proto.Timeline;
-import com.google.common.math.Quantiles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -76,12 +75,12 @@ public final class Causes {
         : more;
   }
 
-  /** Of the other lanes. */
+  /** Of the other lanes. The upper one, so that of three, two don't stand out from the third. */
   private double overMedian(Lane lane, Function<Spent, Double> measure) {
     Double own = measure.apply(spent(lane));
-    List<Double> others = new ArrayList<>(all.stream().map(measure).toList());
+    List<Double> others = new ArrayList<>(all.stream().map(measure).sorted().toList());
     others.remove(own);
-    return others.isEmpty() ? 0 : own - Quantiles.median().compute(others);
+    return others.isEmpty() ? 0 : own - others.get(others.size() / 2);
   }
 
   /** Those that took a lane at least so much longer than the others, the largest first. */
@@ -98,6 +97,13 @@ public final class Causes {
     }
     List<Cause> causes = causes(lane, Math.max(LEAST_MILLIS, LEAST_SHARE * (to - from)));
     return causes.isEmpty() ? "waiting" : causes.getFirst().word;
+  }
+
+  /** The most milliseconds by which anything sets a lane apart. All, if it gave no record. */
+  public double weight(Lane lane) {
+    return Stream.of(Cause.values())
+        .mapToDouble(cause -> lane.hasTimes() ? excess(lane, cause) : (double) (to - from))
+        .reduce((double) lane.getAloneMillis(), Math::max);
   }
 
   /** Sentences on what stands out about a lane, if anything does. */

@@ -111,8 +111,8 @@ class TimelineJsonTest {
             lane("d", 3000, 300, 0, 0, 700, 0, 0));
     assertEquals(
         List.of(
-            new Straggler("throttled", "It lost 9.0 s more to its host than the others."),
-            new Straggler("dead", "It did not answer after the run's end.")),
+            new Straggler("dead", "It did not answer after the run's end."),
+            new Straggler("throttled", "It lost 9.0 s more to its host than the others.")),
         of(lanes).stragglers());
   }
 }
