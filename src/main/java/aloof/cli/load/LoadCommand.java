@@ -15,6 +15,7 @@ import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
+import aloof.server.process.HeapTrimmer;
 import aloof.server.setup.ClusterFolder;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.ExpiryCount;
@@ -40,6 +41,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** What {@code ingest} and {@code delete} share. */
 abstract class LoadCommand implements Runnable {
   /** In the cluster folder: what a loader remembers between commands. */
+  /** A large load's garbage would take a gigabyte from the node beside it. A day's stays below. */
+  private static final long TRIM_FROM_BYTES = 560 << 20;
+
   private static final String LOADS = "loads";
 
   @Mixin ClusterOption cluster = new ClusterOption();
@@ -224,6 +228,9 @@ abstract class LoadCommand implements Runnable {
       String source,
       LoadProgress progress,
       Function<Loader, List<Receipt>> work) {
+    folder
+        .scheduler()
+        .start("heap", () -> HeapTrimmer.trimForever(TRIM_FROM_BYTES, folder.scheduler()));
     try (progress) {
       var client = ifMatch.applyTo(folder.client(bank)).from(source);
       LoadKeys keys =
