@@ -90,7 +90,7 @@ It read the code of the fixes and of the limits, and ran nothing for this table.
 | After an erasure, digests and stamps confirm a guess, and centers outlast their records | [Meant](erasure-in-place.md#what-is-left): repeats and replays need them. [An id](bugs/chase-stamp-keeps-erased-id.md) and [a record's values](bugs/anchor-keeps-erased-values.md) that stayed whole are fixed |
 | **The pages** | |
 | A float64 that fits a float32 is shown rounded | [Fixed](bugs/pages-digits-are-guessed.md) |
-| A word that is typed outside a field acts once | [Open](bugs/pages-word-outside-the-note-acts.md) |
+| A word that is typed outside a field acts once | [Fixed](bugs/pages-word-outside-the-note-acts.md) |
 | After a restart without the link, confirmed loads show as not confirmed | [Fixed](bugs/pages-restart-forgets-confirmations.md), but for a load in the second before a crash |
 | Typing through an input method while keys wait may go astray | Open, and not tried |
 | Only the newest 100,000 replaced verdicts are kept, and a bank stops at 200,000 verdicts | Meant: they are in the gateways' memory |

@@ -10,7 +10,7 @@ The other three guard against overdoing the fixes. They are in `TypingPageTest`,
 
 | Option | Outcome |
 |---|---|
-| Shortcuts need a modifier | Not built. It ends the bug, but also judging with one hand, and browsers own most combinations |
+| Shortcuts need a modifier | Not built then, for fear of the browsers' own. It [replaced the guard](bugs/pages-word-outside-the-note-acts.md) in 0.7.0 |
 | A verdict waits a moment for a letter that shows it to be a word | Not built. Pace would decide what keys do, which [it must not](keys-in-order.md) |
 | A stray letter moves the cursor into the note | Not built. After one slip in blind judging, the following shortcuts become a note, and the next Enter saves it |
 | The tab remembers the cursor, and keys wait until its field is back | Chosen. It covers a reload, a handover and a new sign-in, for the note and the lookup |

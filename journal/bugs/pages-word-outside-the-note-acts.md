@@ -1,16 +1,28 @@
-# A word that is typed outside the note acts once
+# A sentence that was typed outside the note acted
 
-Open. Found by reading, by a model. "fine" saves Fraud, and then its "i" turns the shortcuts off. The page names the letter that acted, and Esc and `U` take it back.
+**Found by** a model by reading, and twice more by testers, also models.
 
-**No fix is possible while one letter saves a verdict.** `F` alone must save with no further key, so within some time. "fine" begins with the same key, and until its "i" the page has the same input. Whoever pauses that long gets the verdict. The ways around that were weighed, and none was built:
+**How it showed.** On a colleague's Benign, "fraud? ask him" replaced it with Fraud, past any undo: `F` raised the question and `R` answered it. After `J`, "unusual amount" undid the record before, jumped back and joined its note.
 
-| Way | What it breaks |
+**Cause.** One letter was both text and a command. Until "fine" reaches its "i", the page has the same input as for `F`, so no guard can tell them apart. The guard that turned shortcuts off at the first other letter came too late for every word that begins with several.
+
+**Fix.** A key that writes never acts. Each shortcut needs Alt, and text goes into the open record's note, so there is no `N` to forget. The guard is gone, but for keys whose record never came.
+
+| Way | Why not |
 |---|---|
-| Take the verdict back at the "i" | `F` and then `H`, which lies beside `J`, looks the same. A slip would then remove a meant verdict that the page had called saved |
-| Wait a moment before saving | It only narrows the bug to slow typists. Every verdict would wait, and [pace would decide](../keys-in-order.md) what keys do |
-| Save at the next `J` or Enter | The last verdict of a sitting stays unsaved, and words such as "dunno" still reach other shortcuts |
-| Shortcuts need a modifier | Shift begins sentences too, and browsers own Ctrl and Alt with `F`, `D` and `B` |
+| Take the verdict back at the "i" | `F` and then `H`, which lies beside `J`, looks the same. A slip would remove a meant verdict |
+| Wait a moment before saving | It only narrows the bug to slow typists, and [pace would decide](../keys-in-order.md) what keys do |
+| Keep `J` and `K` as plain letters, since they save nothing | "keep an eye on it" would go back and write into the record before |
+| Keep Enter for saving a note | Whoever presses a plain `J` out of habit, and then types and ends the next note, would save both on the first record |
+| Digits for verdicts | "3 payments in a row" |
+| Shift or Control | Shift begins sentences, and Control+F is everybody's search |
+| Alt+D for bad data | People press it to reach the address bar, so it is Alt+X |
+| Option alone on a Mac | It writes letters, such as the dots of an umlaut. Control alone edits there, so it takes both |
 
-Every text field of the list keeps its cursor, so it takes a slip of the analyst's own.
+The earlier verdict, that a modifier is impossible because browsers own Alt with `F` and `B`, was a wrong guess: a page may take those. Alt can stay held, so going through records takes as many strokes as before, and a note takes two fewer.
 
-`TypingPageTest.aWordThatBeginsWithAShortcutJudgesNothing` shows it.
+**Found on the way.** The cursor now stays in a note after its verdict. So keys that continue an interrupted step are dropped in fields too, or they would join the note of the record before. The longer labels first cut off the panel at 1,024 pixels, which only a screenshot showed. Every page test now checks that.
+
+**Tests.** `TypingPageTest.aSentenceReplacesNoColleaguesVerdict`, `aSentenceLeavesTheRecordBeforeAlone` and `noKeyThatWritesActsWhereverItBeginsAText`, and `CasesPageTest.aSentenceAfterACasesVerdictGoesIntoItsNote`.
+
+**Not tried.** A Mac, Firefox, and a browser with a window, whose menus could take a shortcut first.

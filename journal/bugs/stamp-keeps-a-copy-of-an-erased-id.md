@@ -13,4 +13,4 @@ Rounding makes a poll fetch more rows, so at first six tests with ids 1, 2, 3 an
 
 **Tests.** `IdAsVersionTest.norDoesAnErasedIdStayAsItsCopyInAnotherColumn`, `WatermarkCases.norDoesThatOfAFeedByCopiesOfIds`.
 
-**What stays.** Stamps that an earlier release wrote, until their rows are taken again. A version that is computed from the id in another way, such as by an offset, is an ordinary version. So is that of a lone half of an update, in the note of those.
+**What stays.** Stamps that an earlier release wrote, until their rows are taken again. A version that is computed from the id in another way, such as by an offset or by reading it as a time, is an ordinary version. So is that of a lone half of an update, in the note of those.

@@ -349,8 +349,9 @@ def _result(run: str | int, view: str) -> str:
 
 
 def _warn_about(run: Json) -> None:
+    provisional = run.get("status") == "provisional"
     for field, doubt in {
-        "absentBanks": "leaves out",
+        "absentBanks": "is provisional, and leaves out" if provisional else "leaves out",
         "lateFeeds": "may lack the last feed of",
         "shrunkBanks": "lacks most earlier records of",
         "surgedBanks": "has a far larger share than before of",

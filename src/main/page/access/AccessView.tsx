@@ -17,7 +17,7 @@ type Account = Schemas['Account'];
 const PAGE = 50;
 
 const HOLDER: Column<Account>[] = [
-  ['Holder', ({ name }) => <Typed>{name}</Typed>],
+  ['Holder', ({ name }) => <Typed>{name}</Typed>, 'holder'],
   ['Roles', ({ roles }) => roles.join(', ')],
   ['Id', ({ id }) => <Id>{id}</Id>, 'bank'],
 ];

@@ -1,4 +1,4 @@
-import { hasStatus, isUnanswered } from './client';
+import { hasStatus, isPassing } from './client';
 import { store } from './store';
 
 interface Request<What> {
@@ -43,7 +43,8 @@ export function keyedChange<What>(kind: string, rules: Rules<What> = {}) {
         forget(key);
         return { result, retried: !!before };
       } catch (error) {
-        if (before ? isSpent(error as Error, key) : !isUnanswered(error)) forget(key);
+        // A browser's own repeat may be turned away because the first request is still at work.
+        if (before ? isSpent(error as Error, key) : !isPassing(error)) forget(key);
         throw error;
       }
     },

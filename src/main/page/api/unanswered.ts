@@ -6,11 +6,13 @@ export function unansweredChanges<Change>(kind: string, subjectOf: (change: Chan
   const open = store<Change[]>([], `unanswered.${kind}`);
   const others = (change: Change) => open.get().filter((each) => subjectOf(each) !== subjectOf(change));
   const forget = (change: Change) => open.set(others(change));
+  const has = (change: Change) => others(change).length < open.get().length;
   return {
     use: open.use,
+    has,
     forget,
     async send<T>(change: Change, request: () => Promise<T>) {
-      const repeats = others(change).length < open.get().length;
+      const repeats = has(change);
       open.set([...others(change), change]);
       try {
         const answer = await request();

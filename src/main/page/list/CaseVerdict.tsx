@@ -33,7 +33,7 @@ export function CaseVerdict(name: CaseName) {
     { every: 3000 },
   );
   const shown = data?.cases[0];
-  // The note doesn't wait for the case, or what she types would be taken for keys.
+  // The note doesn't wait for the case, or what she types would go to another field.
   if (data && !shown && !draft) return null;
 
   function judge(verdict: VerdictKind, seen: Case) {

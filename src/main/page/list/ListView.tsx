@@ -1,4 +1,4 @@
-import { useEffect, useState } from 'react';
+import { useEffect, useLayoutEffect, useState } from 'react';
 import { useApi } from '../api/queries';
 import { me } from '../api/session';
 import { store } from '../api/store';
@@ -7,11 +7,11 @@ import { usePresence } from '../record/presence';
 import { RecordPanel } from '../record/RecordPanel';
 import { WorkBar } from '../record/WorkBar';
 import { useConnection } from '../shell/connection';
-import { link, type Params, useOffset, usePlace } from '../shell/place';
+import { adjust, link, type Params, useOffset, usePlace } from '../shell/place';
 import { count } from '../ui/format';
 import { useKeys } from '../ui/keys';
 import { Loaded } from '../ui/Loaded';
-import { Bar, Hint, Key } from '../ui/parts';
+import { Bar, Hint, Shortcut } from '../ui/parts';
 import { ScorePlot } from '../ui/plots';
 import { Pager } from '../ui/Table';
 import { Cases } from './Cases';
@@ -55,6 +55,11 @@ function QuestionList({ question }: { question: Question }) {
   const [pinned, setPinned] = useState(question.latest?.run);
   if (!pinned && question.latest) setPinned(question.latest.run);
   const run = place.run ?? pinned;
+  // What she judges belongs to that list, so a reload, a handover and the Back button must find it in the address.
+  const unnamed = !place.run && run && !!(place.params.id || place.params.value);
+  useLayoutEffect(() => {
+    if (unnamed) adjust({ question: question.name }, { run });
+  });
 
   function showLatest() {
     setPinned(question.latest?.run);
@@ -105,10 +110,10 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
   const steps = (
     <>
       <button type="button" id="step-back" data-repeats onClick={() => step(true)}>
-        Back <Key>k</Key>
+        Back <Shortcut of="k" />
       </button>
       <button type="button" id="step" data-repeats onClick={() => step(false)}>
-        Next <Key>j</Key>
+        Next <Shortcut of="j" />
       </button>
     </>
   );
@@ -175,6 +180,8 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
                   explanations: review.explanations,
                   reason: review.reason,
                   details: review.details,
+                  provisional: review.run.status === 'provisional',
+                  absentBanks: review.run.absentBanks,
                 }
               }
               colleagues={colleaguesOn(id)}

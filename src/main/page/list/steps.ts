@@ -2,9 +2,10 @@ import { useEffect, useRef, useState } from 'react';
 import { flushSync } from 'react-dom';
 import { call } from '../api/client';
 import { me } from '../api/session';
+import { store } from '../api/store';
 import type { Row } from '../api/types';
 import { adjust } from '../shell/place';
-import { hold, leadsAway } from '../ui/keys';
+import { hold, leadsAway, shortcutName } from '../ui/keys';
 import type { Filter } from './Filters';
 
 export const PAGE = 100;
@@ -16,6 +17,9 @@ function order({ change, rank, bankRank, previousRank, previousBankRank = 0 }: R
   if (change !== 'dropped') return rank ?? 1e6 + (bankRank ?? 0);
   return previousRank ? 2e6 + previousRank : 3e6 + previousBankRank;
 }
+
+/** Her step past the first or last record. Keys that follow it are not meant for that one, also after a reload. */
+const beyond = store<{ run: string; id?: string; backward: boolean } | null>(null, 'beyond');
 
 interface Page {
   run: string;
@@ -38,19 +42,23 @@ export function useSteps(shown: Page, openId: string | undefined) {
   const page = JSON.stringify([filter, offset]);
   // Under "None yet" a record leaves the page when it is judged, and the next step still starts from its place.
   const [last, setLast] = useState<{ page: string; row: Row }>();
-  const [end, setEnd] = useState<{ id?: string; backward: boolean }>();
+  const stepped = beyond.use();
+  const end = stepped?.run === run && stepped.id === openId ? stepped : undefined;
   const [asking, setAsking] = useState<{ failure?: string }>();
   const request = useRef<AbortController>(null);
   const listed = rows?.find((row) => row.bank === me().bank && row.id === openId);
   if (listed && (listed !== last?.row || page !== last.page)) setLast({ page, row: listed });
-  if (end && end.id !== openId) setEnd(undefined);
   const row = listed ?? (last?.row.id === openId ? last?.row : undefined);
+
+  useEffect(() => {
+    if (stepped && !end) beyond.set(null);
+  });
 
   useEffect(() => {
     // A click or a link says where she means to be, which a step under way must not overrule.
     const stop = () => {
       request.current?.abort();
-      setEnd(undefined);
+      beyond.set(null);
     };
     const clicked = (event: Event) =>
       leadsAway(event) && !(event.target as Element).closest('#step, #step-back') && stop();
@@ -59,7 +67,7 @@ export function useSteps(shown: Page, openId: string | undefined) {
     return () => {
       removeEventListener('click', clicked, true);
       removeEventListener('popstate', stop);
-      stop();
+      request.current?.abort();
     };
   }, []);
 
@@ -88,7 +96,7 @@ export function useSteps(shown: Page, openId: string | undefined) {
     flushSync(() => {
       setAsking(undefined);
       if (!step || signal.aborted) return;
-      if (!step.row) return setEnd({ id: openId, backward });
+      if (!step.row) return beyond.set({ run, id: openId, backward });
       const start = step.offset - (step.offset % PAGE);
       setLast({ page: JSON.stringify([filter, start]), row: step.row });
       adjust({ id: step.row.id, offset: start ? String(start) : undefined });
@@ -98,14 +106,14 @@ export function useSteps(shown: Page, openId: string | undefined) {
 
   function step(backward: boolean) {
     if (request.current) return;
-    if (openId && end && end.backward !== backward) return setEnd(undefined);
+    if (openId && end && end.backward !== backward) return beyond.set(null);
     const placed = !openId || (row && page === last?.page);
     const near = placed && nextOnPage(shown, row, backward);
     if (near) adjust({ id: near.id });
     else void stepFar(backward);
   }
 
-  const back = openId ? ` Keys judge nothing until you go back with ${end?.backward ? 'J' : 'K'}.` : '';
+  const back = openId ? ` Keys judge nothing until you go back with ${shortcutName(end?.backward ? 'j' : 'k')}.` : '';
   const ended = end && `No more of your records pass the filters.${back}`;
   return { row, step, leaving: !!asking, pastEnd: !!end, message: asking?.failure ?? ended };
 }

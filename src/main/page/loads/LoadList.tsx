@@ -9,7 +9,7 @@ import { Failure } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
 import { Card, Chip, Hint, Id, Notice, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
-import { isOutdated, type Receipt, sentence, standingUndo, tone } from './receipts';
+import { asFirst, isOutdated, type Receipt, sentence, standingUndo, tone } from './receipts';
 import { explain, loading, undone } from './upload';
 
 const PAGE = 30;
@@ -41,12 +41,13 @@ const unanswered = unansweredChanges<Undo>('undo', ({ key }) => key);
 
 async function takeBack(undo: Undo) {
   undone.set(null);
+  const retried = unanswered.has(undo);
   const receipt = await unanswered.send(undo, () =>
     call('POST /v1/undo', { query: { key: undo.key } }, { ifMatch: undo.etag }),
   );
   loading.forget(undo.key);
   await refresh('GET /v1/loads');
-  undone.set(receipt);
+  undone.set(!retried && receipt.by === me().name ? asFirst(receipt) : receipt);
 }
 
 function State({ load, loads }: { load: Receipt; loads: Receipt[] }) {

@@ -12,11 +12,20 @@ export const isOutdated = ({ position }: Receipt, loads: Receipt[]) =>
   !!position && (!!standingUndo(position, loads) || position < (loads.at(-1)?.position ?? 0));
 
 export function sentence(receipt: Receipt) {
-  const { status, repeated, rows, deleted, replaced = 0, position = 0 } = receipt;
+  if (!receipt.repeated) return deed(receipt);
+  const at = `at position ${count(receipt.position ?? 0)}`;
+  if (receipt.undoes) return `Nothing changed: it was already undone, ${at}.`;
+  return `Nothing changed now. The earlier attempt had succeeded. ${deed(receipt)}`;
+}
+
+/** A browser sends a request again by itself if its connection drops. To her, that repeat is the one press. */
+export const asFirst = (receipt: Receipt): Receipt =>
+  // A repeat's last note only says that it is one.
+  receipt.repeated ? { ...receipt, repeated: false, notes: receipt.notes?.slice(0, -1) } : receipt;
+
+function deed(receipt: Receipt) {
+  const { status, rows, deleted, replaced = 0, position = 0 } = receipt;
   if (status === 'checked') return `${plural(rows, 'row')} can be loaded. The check itself stores nothing.`;
-  if (repeated && receipt.undoes) return `Nothing changed: it was already undone, at position ${count(position)}.`;
-  if (repeated)
-    return `Nothing changed now. The earlier attempt had succeeded, at position ${count(position)}. Press again to do it anew.`;
   if (receipt.undoes)
     return `Undone: ${plural((receipt.new ?? 0) + replaced - (receipt.unchanged ?? 0), 'row')} restored and ${count(deleted ?? 0)} removed, which takes back position ${count(receipt.undoes)}.`;
   if (receipt.passedOver !== undefined)

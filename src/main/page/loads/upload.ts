@@ -5,7 +5,7 @@ import { session } from '../api/session';
 import { store } from '../api/store';
 import type { Input } from '../api/types';
 import { guardUnsaved } from '../ui/unsaved';
-import type { Receipt } from './receipts';
+import { asFirst, type Receipt } from './receipts';
 
 export type ReadOptions = NonNullable<Input<'POST /v1/loads'>['query']>;
 
@@ -71,7 +71,7 @@ async function send(file: File, purpose: Purpose, options: ReadOptions, seen?: s
     versionColumn && timeColumn?.toLowerCase() === versionColumn.toLowerCase() ? options.timeFormat : '';
   const versions = { versionColumn, opColumn, versionScope, timeFormat };
   const etag = seen ?? (await call('GET /v1/loads', { query: { limit: 1 } })).etag;
-  const { result } = await loading.once(
+  const { result, retried } = await loading.once(
     { purpose, name, size: file.size, options },
     (key, ifMatch) =>
       purpose === 'load'
@@ -83,7 +83,7 @@ async function send(file: File, purpose: Purpose, options: ReadOptions, seen?: s
           ),
     etag,
   );
-  return result;
+  return retried ? result : asFirst(result);
 }
 
 /** @param seen the etag of the loads on her screen */

@@ -31,7 +31,7 @@ export function EverLeft() {
 
 /** Only a record that the bank is known to hold gets a plain no: any other id may be mistyped. */
 function Answer({ history }: { history: Schemas['RecordHistory'] }) {
-  const { id, left, stored, disclosures, to, lostEntries } = history;
+  const { id, left, stored, disclosures, to, lostEntries, pseudonyms } = history;
   if (!left && lostEntries)
     return (
       <p>
@@ -56,17 +56,26 @@ function Answer({ history }: { history: Schemas['RecordHistory'] }) {
       </p>
     );
   }
+  const name = pseudonyms ? 'pseudonym' : 'id';
+  const named = disclosures.filter(({ idLeft }) => idLeft).length;
+  const sure = !lostEntries && disclosures.every(({ idLeft }) => idLeft !== undefined);
+  const unnamed = sure ? `Its ${name} has never left.` : `The log can’t tell whether its ${name} left.`;
+  const what = (idLeft?: boolean) =>
+    idLeft === undefined ? `Values, maybe ${name}` : idLeft ? `Values and ${name}` : 'Values only';
   return (
     <>
       <p>
-        <Chip tone="bad">Yes</Chip> <Id>{id}</Id> left in {plural(disclosures.length, 'run')}, to the coordinators
-        {to.length > 0 && ` and through them to ${to.join(', ')}`}.
+        <Chip tone={named ? 'bad' : 'warn'}>{named || !sure ? 'Yes' : 'Only its values'}</Chip> The values of{' '}
+        <Id>{id}</Id> left in {plural(disclosures.length, 'run')}, to the coordinators
+        {to.length > 0 && ` and through them to ${to.join(', ')}`}.{' '}
+        {named ? `Its ${name} left too, in ${sure ? '' : 'at least '}${plural(named, 'run')}.` : unnamed}
       </p>
       <Table
         label="When it left"
         rows={disclosures}
         columns={[
           ['Run', ({ run }) => <a href={link('runs', run)}>Run {run}</a>, 'bank'],
+          ['What left', ({ idLeft }) => what(idLeft)],
           ['Asked by', ({ askedBy }) => <Typed>{askedBy}</Typed>],
           ['Snapshot', ({ snapshot }) => snapshot, 'number'],
           ['When', ({ at }) => time(at)],

@@ -103,7 +103,7 @@ export function PrivacyView() {
                 ['First left', ({ first }) => time(first)],
                 ['Last left', ({ last }) => time(last)],
                 [
-                  'Ids',
+                  'What left',
                   ({ run }) => (
                     <button type="button" id={`export-${run}`} className="link" onClick={() => save.run(run)}>
                       Export CSV

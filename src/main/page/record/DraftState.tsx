@@ -1,3 +1,4 @@
+import { Shortcut } from '../ui/parts';
 import { type Draft, discard } from './drafts';
 import { VERDICTS } from './labels';
 import { send } from './saving';
@@ -19,6 +20,7 @@ export function DraftState({ draft, busy, onSave }: { draft?: Draft; busy: boole
           {kind ? 'Try again' : 'Save'}
         </button>
       )}{' '}
+      {onSave && !kind && <Shortcut of="s" />}{' '}
       <button type="button" id="discard" className="link" onClick={() => giveUp(draft)}>
         Discard
       </button>

@@ -1,6 +1,6 @@
 import type { Row, Schemas } from '../api/types';
 import { count, number, percent, score } from '../ui/format';
-import { Bar, Fact, Facts, Hint, Typed, Value } from '../ui/parts';
+import { Bar, Chip, Fact, Facts, Hint, Typed, Value } from '../ui/parts';
 import { Table } from '../ui/Table';
 import { ChangeChip } from './labels';
 
@@ -32,10 +32,16 @@ function place({ rank, bankRank }: Row) {
   return bankRank ? `Rank ${count(bankRank)} in this bank’s own list` : 'Not on this list';
 }
 
-export const Standing = ({ row }: { row: Row }) => (
+/** The panel may be all that is on the screen, so it says itself what its list lacks. */
+export const Standing = ({ record: { row, provisional, absentBanks } }: { record: Schemas['OwnRecord'] }) => (
   <p className="standing">
     <ChangeChip change={row.change} /> {place(row)}
-    {row.previousRank && `, before ${count(row.previousRank)}`}
+    {row.previousRank && `, before ${count(row.previousRank)}`}{' '}
+    {absentBanks && (
+      <Chip tone="warn">
+        {provisional ? 'Provisional, without' : 'Without'} {absentBanks.join(', ')}
+      </Chip>
+    )}
   </p>
 );
 
@@ -47,12 +53,14 @@ interface Props {
 
 /** Why a record stands where it does. */
 export function Evidence({ record, lookup }: Props) {
-  const { row, cutoff, explanations, reason, features } = record;
+  const { row, cutoff, explanations, reason, features, provisional } = record;
   const { bankRank, rank = bankRank, score: pooled, ownBankScore: own } = row;
   return (
     <>
       <Facts>
-        {rank && pooled !== undefined && <Fact name="Pooled score">{score(pooled)}</Fact>}
+        {rank && pooled !== undefined && (
+          <Fact name={provisional ? 'Provisional score' : 'Pooled score'}>{score(pooled)}</Fact>
+        )}
         <Fact name="Own-bank score">{own === undefined ? '–' : score(own)}</Fact>
         {rank && pooled !== undefined && cutoff > 0 ? (
           <Fact name="Against cut-off">{score(pooled / cutoff)} ×</Fact>

@@ -1,9 +1,9 @@
-import { type KeyboardEvent, useRef } from 'react';
+import { useRef } from 'react';
 import type { Verdict } from '../api/types';
-import { keepCursor, leaveField, useCursor } from '../shell/cursor';
+import { useCursor } from '../shell/cursor';
 import { count } from '../ui/format';
 import { useKeys } from '../ui/keys';
-import { Key, Typed } from '../ui/parts';
+import { Shortcut, Typed } from '../ui/parts';
 import { DraftState, giveUp } from './DraftState';
 import {
   blank,
@@ -44,26 +44,11 @@ export function Judge({ id, known, pastEnd, unknown }: Props) {
   const choose = (decision: Decision) => decide(id, decision, known);
   const characters = length(draft.note);
 
-  function goToNote() {
-    if (!field.current) return;
-    field.current.focus();
-    field.current.setSelectionRange(draft.note.length, draft.note.length);
-    keepCursor(field.current);
-  }
-
   useKeys({
     ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => inert || choose(kind)])),
-    n: goToNote,
+    s: () => inert || saveNote(id, known),
     r: asking && (() => inert || replace(draft, asking)),
   });
-
-  function leaveNote(event: KeyboardEvent<HTMLTextAreaElement>) {
-    const enter = event.key === 'Enter' && !event.shiftKey && !event.nativeEvent.isComposing;
-    if (!enter && event.key !== 'Escape') return;
-    event.preventDefault();
-    leaveField(event.currentTarget);
-    if (enter && !inert) saveNote(id, known);
-  }
 
   return (
     <section className="judge" id="verdict" aria-label="Verdict">
@@ -86,11 +71,10 @@ export function Judge({ id, known, pastEnd, unknown }: Props) {
         rows={2}
         readOnly={inert}
         aria-label="Note"
-        placeholder={unknown ? 'There is no record to judge.' : 'Note (N). Enter ends it.'}
+        placeholder={unknown ? 'There is no record to judge.' : 'Note. Just start typing.'}
         aria-invalid={characters > NOTE_CHARACTERS}
         value={draft.note}
         onChange={(event) => writeNote(id, event.target.value, standing)}
-        onKeyDown={leaveNote}
         {...cursor}
       />
       {characters > 0.9 * NOTE_CHARACTERS && (
@@ -113,7 +97,7 @@ export function Judge({ id, known, pastEnd, unknown }: Props) {
                 disabled={unknown}
                 onClick={() => choose(kind)}
               >
-                {VERDICTS[kind].text} <Key>{VERDICTS[kind].key}</Key>
+                {VERDICTS[kind].text} <Shortcut of={VERDICTS[kind].key} />
               </button>
             ))}
           </div>
@@ -131,7 +115,7 @@ function Clash({ draft, standing }: { draft: Draft; standing: Verdict }) {
       <strong>Not saved.</strong> <Typed>{standing.by}</Typed> has judged this record {VERDICTS[standing.verdict].text}.
       <div className="choices">
         <button type="button" id="replace" onClick={() => replace(draft, standing)}>
-          {kind ? `Replace with ${VERDICTS[kind].text}` : 'Remove it'} <Key>r</Key>
+          {kind ? `Replace with ${VERDICTS[kind].text}` : 'Remove it'} <Shortcut of="r" />
         </button>
         <button type="button" id="keep" onClick={() => giveUp(draft)}>
           Discard mine

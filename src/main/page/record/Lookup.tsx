@@ -6,7 +6,7 @@ import { store } from '../api/store';
 import { leaveField, useCursor } from '../shell/cursor';
 import { adjust } from '../shell/place';
 import { Failure, Form } from '../ui/forms';
-import { untilMoved, useHold, useKeys } from '../ui/keys';
+import { shortcutName, untilMoved, useHold, useKeys } from '../ui/keys';
 
 /** An id that she has begun to type, and not yet found. */
 const begun = store('', 'lookup');
@@ -44,7 +44,7 @@ export function Lookup({ run }: { run: string }) {
     }
   });
   useHold(find.isPending);
-  useKeys({ '/': () => field.current?.select() });
+  useKeys({ l: () => field.current?.select() });
   return (
     <search id="find" aria-busy={find.isPending}>
       <Form onSubmit={(data) => find.mutate({ text: String(data.get('id')), signal: untilMoved() })}>
@@ -55,7 +55,8 @@ export function Lookup({ run }: { run: string }) {
           required
           autoComplete="off"
           aria-label={`Look up any id of ${me().bank}`}
-          placeholder="Look up an id  /"
+          placeholder={`Look up an id  ${shortcutName('l')}`}
+          aria-invalid={!!find.error}
           defaultValue={begun.get()}
           onChange={({ target }) => {
             begun.set(target.value);

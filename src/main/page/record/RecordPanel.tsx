@@ -73,7 +73,7 @@ export function RecordPanel({
   // Keys wait until there is a form for them, and it knows which verdict it would change.
   const held = !listed && (isAwaited(verdict) || (!judgeable && isAwaited(record)));
   useHold(held);
-  // Without a form a note would be taken for keys. So an unknown record gets one too, and once there, it stays.
+  // Without a form a note would go to another field. So an unknown record gets one too, and once there, it stays.
   const [hasForm, setHasForm] = useState(false);
   if (!hasForm && (judgeable || !held)) setHasForm(true);
   useKeys({ escape: close });
@@ -97,7 +97,7 @@ export function RecordPanel({
           </p>
         )}
         {where}
-        {shown && <Standing row={shown.row} />}
+        {shown && <Standing record={shown} />}
         {shown?.lacks && <Hint>{shown.lacks}</Hint>}
         {shown && <Attributes row={shown.row} />}
         {shown?.details === 'pending' && <Hint>Its time and attributes are still to come.</Hint>}

@@ -1,41 +1,30 @@
 import { useEffect } from 'react';
-import { store } from '../api/store';
 import { plural } from '../ui/format';
-import { drop, dropped, isModified, paused, textOf } from '../ui/keys';
+import { drop, dropped, paused, type Stroke, shortcutName, strokeOf } from '../ui/keys';
 import { Key, Typed } from '../ui/parts';
 
-/** A letter or digit that is no shortcut. Whoever types one is writing, and her next letters are no shortcuts either. */
-const TEXT = /^(?![jkfbdnur])[\p{L}\p{N}]$/iu;
-
-/** Her last letters, if they were shortcuts that change verdicts. A word may have begun with them. */
-const acted = store('');
-
-function catchText(event: KeyboardEvent) {
-  const { key, target } = event;
-  if ((target as Element).matches('input, textarea, select') || isModified(event)) return;
-  const text = textOf(key);
-  if (!paused.get() && text && !TEXT.test(key)) acted.set(/[fbdur]/i.test(text) ? acted.get() + text : '');
-  if (paused.get() ? !text && key !== 'Escape' : !TEXT.test(key)) return;
+/** The rest of what was interrupted belongs to no record that is open. */
+function catchRest(event: KeyboardEvent) {
+  const stroke = paused.get() && strokeOf(event);
+  if (!stroke) return;
   event.preventDefault();
   event.stopImmediatePropagation();
-  paused.set(!!text);
-  if (text) drop({ key, text });
-  else acted.set('');
+  if (stroke.key === 'Escape') paused.set(false);
+  else drop(stroke);
+}
+
+function spelled({ key, text, shortcut }: Stroke) {
+  if (shortcut) return `‹${shortcutName(key)}›`;
+  return key === 'Enter' ? '⏎' : (text ?? `‹${key}›`);
 }
 
 /** What she typed that neither acted nor reached a field. */
 export function StrayKeys() {
   const keys = dropped.use();
   const off = paused.use();
-  const before = [...acted.use().toUpperCase()].join(' ');
   useEffect(() => {
-    addEventListener('keydown', catchText, true);
-    const forget = () => acted.set('');
-    addEventListener('click', forget, true);
-    return () => {
-      removeEventListener('keydown', catchText, true);
-      removeEventListener('click', forget, true);
-    };
+    addEventListener('keydown', catchRest, true);
+    return () => removeEventListener('keydown', catchRest, true);
   }, []);
   if (!keys.length) return null;
   return (
@@ -44,13 +33,11 @@ export function StrayKeys() {
         <button type="button" id="dismiss-keys" className="link" onClick={() => dropped.set([])}>
           Dismiss
         </button>
-        {plural(keys.length, 'key')} did not act:{' '}
-        <Typed>{keys.map(({ key, text }) => (key === 'Enter' ? '⏎' : (text ?? `‹${key}›`))).join('')}</Typed>
+        {plural(keys.length, 'key')} did not act: <Typed>{keys.map(spelled).join('')}</Typed>
       </div>
       {off && (
         <strong id="keys-paused">
-          You are not in the note. Shortcuts are off until <Key>Esc</Key> or a click.
-          {before && ` Just before, ${before} acted.`}
+          Their record never came. Keys are off until <Key>Esc</Key> or a click.
         </strong>
       )}
     </div>

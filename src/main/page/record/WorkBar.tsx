@@ -5,12 +5,13 @@ import { useConnection } from '../shell/connection';
 import { adjust } from '../shell/place';
 import { plural } from '../ui/format';
 import { dropKeys, useKeys, waiting } from '../ui/keys';
-import { Id, Key, Typed } from '../ui/parts';
+import { Id, Shortcut, Typed } from '../ui/parts';
 import { caseOf, drafts, stateOf } from './drafts';
 import { undo, whyFinal } from './judging';
 import { VerdictChip } from './labels';
 import { StrayKeys } from './StrayKeys';
 import { done, notUndone, saving } from './saving';
+import { useTypingAnywhere } from './typing';
 
 const SHOWN = 3;
 
@@ -35,6 +36,7 @@ export function WorkBar() {
   }
   const takeBack = () => undo(open);
   useKeys({ u: takeBack });
+  useTypingAnywhere();
   return (
     <div className="work" id="work" role="status">
       <StrayKeys />
@@ -70,7 +72,7 @@ export function WorkBar() {
                 <button type="button" id="undo" className="link" onClick={takeBack}>
                   Undo
                 </button>
-                <Key>u</Key>
+                <Shortcut of="u" />
               </>
             )}
           </span>

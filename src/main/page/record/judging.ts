@@ -82,7 +82,7 @@ export function undo(show: (id: string) => void) {
   const moved = untilMoved();
   afterSave(id, () => {
     // Meanwhile she judged another record by its button, and `done` tells of that.
-    if (latest.get() !== id) return drop({ key: 'u', text: 'u' });
+    if (latest.get() !== id) return drop({ key: 'u', shortcut: true });
     const last = done.get();
     const draft = draftOn(id);
     const sent = last?.draft ?? (draft?.unanswered?.length ? draft : undefined);

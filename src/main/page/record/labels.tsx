@@ -1,10 +1,11 @@
 import type { Row, VerdictKind } from '../api/types';
+import type { Letter } from '../ui/keys';
 import { Chip, type Tone } from '../ui/parts';
 
-export const VERDICTS: Record<VerdictKind, { text: string; key: string; tone: Tone }> = {
+export const VERDICTS: Record<VerdictKind, { text: string; key: Letter; tone: Tone }> = {
   fraud: { text: 'Fraud', key: 'f', tone: 'bad' },
   benign: { text: 'Benign', key: 'b', tone: 'good' },
-  'bad-data': { text: 'Bad data', key: 'd', tone: 'warn' },
+  'bad-data': { text: 'Bad data', key: 'x', tone: 'warn' },
 };
 
 export const KINDS = Object.keys(VERDICTS) as VerdictKind[];

@@ -188,7 +188,8 @@ export function show(id: string, { verdict, revision }: Known) {
       row.bank === bank && row.id === id ? { ...row, verdict, verdictRevision: revision } : row,
     ),
   }));
-  refresh('GET /v1/verdicts');
+  // Or the verdict on its case would be refused for one that she has not seen.
+  refresh('GET /v1/verdicts', 'GET /v1/results/{run}/cases');
   answered.set({ ...answered.get(), [id]: { verdict, revision } });
 }
 

@@ -66,7 +66,7 @@ function SignedIn() {
   useCursorsReturn();
 
   useEffect(() => {
-    if (section !== shown.name) adjust({}, shown.name);
+    if (section !== shown.name) adjust({}, { section: shown.name });
   }, [section, shown]);
 
   function leave() {

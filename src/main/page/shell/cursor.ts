@@ -1,11 +1,11 @@
-// Outside a field, letters are shortcuts. So a page that begins anew in mid-sentence, after a reload, a handover
-// or a new sign-in, must put the cursor back before it takes another key.
-import { type FocusEvent, type RefObject, useEffect, useLayoutEffect } from 'react';
+// A page that begins anew in mid-sentence, after a reload, a handover or a new sign-in, must put the cursor back
+// before it takes another key.
+import { type FocusEvent, type KeyboardEvent, type RefObject, useEffect, useLayoutEffect } from 'react';
 import { store } from '../api/store';
 import { hold, keepsKeys, untilMoved } from '../ui/keys';
 import { here } from './place';
 
-type TextField = HTMLInputElement | HTMLTextAreaElement;
+export type TextField = HTMLInputElement | HTMLTextAreaElement;
 
 interface Cursor {
   view: string;
@@ -21,8 +21,8 @@ let awaited: (Cursor & { release: () => void }) | undefined;
 
 /** All that decides which fields there are. */
 function view() {
-  const { section, params } = here();
-  return JSON.stringify([section, params.id, params.by, params.attribute, params.value]);
+  const { section, run, params } = here();
+  return JSON.stringify([section, run, params.id, params.by, params.attribute, params.value]);
 }
 
 export const keepCursor = ({ id, selectionStart, selectionEnd }: TextField) =>
@@ -56,6 +56,8 @@ export function useCursor(field: RefObject<TextField | null>) {
     onFocus: keep,
     onSelect: keep,
     onInput: keep,
+    onKeyDown: ({ key, nativeEvent }: KeyboardEvent) =>
+      key === 'Escape' && !nativeEvent.isComposing && leaveField(field.current),
     onBlur({ target, relatedTarget }: FocusEvent) {
       // A field also hears when its window loses the focus.
       if (document.activeElement !== target && !keepsKeys(relatedTarget)) cursor.set(null);

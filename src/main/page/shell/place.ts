@@ -29,9 +29,8 @@ export const here = () => parse(location.hash);
 export const usePlace = () => parse(useSyncExternalStore(subscribe, () => location.hash));
 
 /** Changes the view's parameters, without a step in the browser's history and before the next key is read. */
-export function adjust(params: Params, section = here().section) {
-  const place = here();
-  history.replaceState(null, '', link(section, place.run, { ...place.params, ...params }));
+export function adjust(params: Params, { section = here().section, run = here().run } = {}) {
+  history.replaceState(null, '', link(section, run, { ...here().params, ...params }));
   dispatchEvent(new HashChangeEvent('hashchange'));
 }
 

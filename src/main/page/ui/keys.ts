@@ -1,3 +1,4 @@
+// A key that writes never acts: each shortcut needs a modifier, so no text can be taken for one.
 // Keys act in the order typed. While the page waits for something that the next key depends on, such as the next
 // record, keys are kept back and then played again. So the pace of typing never changes what they do.
 import { useEffect, useEffectEvent } from 'react';
@@ -6,10 +7,48 @@ import { store } from '../api/store';
 import { guardUnsaved } from './unsaved';
 
 /** A key, or pasted text. */
-interface Stroke {
+export interface Stroke {
   key: string;
-  shiftKey?: boolean;
+  shortcut?: boolean;
   text?: string;
+}
+
+/** Alt+D is missing on purpose: people press it to reach the address bar. */
+const LETTERS = ['j', 'k', 'f', 'b', 'x', 's', 'u', 'r', 'l'] as const;
+
+export type Letter = (typeof LETTERS)[number];
+
+/** There Option alone writes letters, and Control alone edits. */
+const APPLE = /Mac|iP/.test(navigator.platform);
+
+export const shortcutName = (letter: string) => (APPLE ? '⌃⌥' : 'Alt+') + letter.toUpperCase();
+
+/** Of a shortcut. A layout without Latin letters goes by the key's place. */
+function letterOf(event: KeyboardEvent) {
+  const { key, code, altKey, ctrlKey, metaKey } = event;
+  if (!altKey || ctrlKey !== APPLE || metaKey || (!APPLE && event.getModifierState('AltGraph'))) return undefined;
+  const letter = (APPLE || !/^[ -~]$/.test(key) ? (code || key).replace(/^Key/, '') : key).toLowerCase();
+  return LETTERS.find((each) => each === letter);
+}
+
+const isModified = (event: KeyboardEvent) =>
+  APPLE
+    ? event.ctrlKey || event.metaKey
+    : (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState('AltGraph');
+
+const textOf = (key: string) => (key === 'Enter' ? '\n' : [...key].length === 1 ? key : undefined);
+
+/** Also an accent's key, and one that an input method takes. */
+export const writes = (event: KeyboardEvent) =>
+  !isModified(event) && (!!textOf(event.key) || ['Dead', 'Process'].includes(event.key));
+
+/** Nothing for a key that is the browser's own business. */
+export function strokeOf(event: KeyboardEvent): Stroke | undefined {
+  const letter = letterOf(event);
+  if (letter) return { key: letter, shortcut: true };
+  const { key } = event;
+  const text = textOf(key);
+  return !isModified(event) && (text || key === 'Escape' || key in EDITS) ? { key, text } : undefined;
 }
 
 /** The keys that are kept back. */
@@ -18,7 +57,7 @@ export const waiting = store<Stroke[]>([]);
 /** The keys that did not act, until she dismisses them. They may hold a note. */
 export const dropped = store<Stroke[]>([], 'dropped');
 
-/** Whether she seems to be typing text that has no field to go to. */
+/** Whether what she types continues keys whose record never came. */
 export const paused = store(false, 'paused');
 
 guardUnsaved(() => waiting.get().length + dropped.get().length > 0 && 'the keys that did not act');
@@ -103,9 +142,12 @@ const EDITS: Record<string, () => void> = {
 };
 
 /** A browser does nothing by itself for an event that a script made. */
-function press({ key, shiftKey, text }: Stroke) {
-  const target = document.activeElement ?? document.body;
-  if (!target.dispatchEvent(new KeyboardEvent('keydown', { key, shiftKey, bubbles: true, cancelable: true }))) return;
+function press({ key, shortcut, text }: Stroke) {
+  const focused = () => document.activeElement ?? document.body;
+  const init = { key, altKey: shortcut, ctrlKey: shortcut && APPLE, bubbles: true, cancelable: true };
+  if (!focused().dispatchEvent(new KeyboardEvent('keydown', init))) return;
+  // The key may have moved the cursor into a field.
+  const target = focused();
   if (key === 'Enter' && target instanceof HTMLInputElement) target.form?.requestSubmit();
   else if (!target.matches('input, textarea')) return;
   else if (text) document.execCommand('insertText', false, text);
@@ -127,18 +169,11 @@ function keepBack(event: Event, stroke: Stroke) {
   waiting.set([...waiting.get(), stroke]);
 }
 
-export const textOf = (key: string) => (key === 'Enter' ? '\n' : [...key].length === 1 ? key : undefined);
-
-export const isModified = (event: KeyboardEvent) =>
-  (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState('AltGraph');
-
 function onKey(event: KeyboardEvent) {
-  const { key, shiftKey, isTrusted, repeat } = event;
-  if (!isTrusted || !isHeld() || isModified(event)) return;
-  const text = textOf(key);
-  if (!(text || key === 'Escape' || key in EDITS)) return;
-  if (repeat && text) event.preventDefault();
-  else keepBack(event, { key, shiftKey, text });
+  const stroke = event.isTrusted && isHeld() && strokeOf(event);
+  if (!stroke) return;
+  if (event.repeat && (stroke.text || stroke.shortcut)) event.preventDefault();
+  else keepBack(event, stroke);
 }
 
 export function keepKeysInOrder() {
@@ -154,18 +189,21 @@ export function keepKeysInOrder() {
   addEventListener('pagehide', interruptKeys);
 }
 
-/** Single keys, which do nothing in a field or with a modifier. A held key counts once. */
-export function useKeys(actions: Record<string, (() => unknown) | undefined>) {
+/** The fields in which a key is not meant for the open record. After a failed look-up, not even a step is. */
+function elsewhere(key: Letter | 'escape') {
+  if (key === 'escape') return 'input, textarea, select';
+  if (key === 'l') return ':not(*)';
+  return key === 'j' || key === 'k' ? '#find-id[aria-invalid=true]' : 'input';
+}
+
+/** Shortcuts, and Esc. A held key counts once. */
+export function useKeys(actions: Partial<Record<Letter | 'escape', () => unknown>>) {
   const pressed = useEffectEvent((event: KeyboardEvent) => {
-    const key = event.key.toLowerCase();
-    // In a menu, F chooses the filter Fraud. J and K lead out of it.
-    const typing = (event.target as Element).matches(
-      key === 'j' || key === 'k' ? 'input, textarea' : 'input, textarea, select',
-    );
-    const action = actions[key];
-    if (!action || typing || event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
-    event.preventDefault();
-    action();
+    const key = event.key === 'Escape' ? 'escape' : letterOf(event);
+    if (!key) return;
+    // Or the browser would open one of its menus.
+    if (key !== 'escape') event.preventDefault();
+    if (!event.repeat && !(event.target as Element).matches(elsewhere(key))) actions[key]?.();
   });
   useEffect(() => {
     const listener = (event: KeyboardEvent) => pressed(event);

@@ -1,4 +1,5 @@
 import type { ReactNode } from 'react';
+import { type Letter, shortcutName } from './keys';
 
 export type Tone = 'good' | 'bad' | 'warn' | 'busy' | 'plain';
 
@@ -31,6 +32,8 @@ export const Chip = ({ tone, children }: Children & { tone: Tone }) => (
 export const Hint = ({ children }: Children) => <p className="hint">{children}</p>;
 
 export const Key = ({ children }: Children) => <kbd>{children}</kbd>;
+
+export const Shortcut = ({ of }: { of: Letter }) => <Key>{shortcutName(of)}</Key>;
 
 export const Notice = ({ tone, title, children }: Partial<Children> & { tone: Tone; title: string }) => (
   <p className={`notice ${tone}`}>

@@ -73,7 +73,7 @@ function Outcomes({ run, question }: { run: string; question: string }) {
             <section className="card" id="outcomes">
               <div className="title">
                 <h1>How {me().bank}’s listed records were judged</h1>
-                <small>Over the last {plural(nights.length, 'night')}</small>
+                <small>Over the last {plural(nights.length, 'night')}, without provisional lists</small>
               </div>
               {lacks && <p className="notice warn">These counts are short. {lacks}</p>}
               <Facts>

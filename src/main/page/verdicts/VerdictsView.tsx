@@ -85,11 +85,14 @@ function OnItsList({ id, colleagues }: { id: string; colleagues: string[] }) {
   const query = useApi('GET /v1/listing', { query: { id } }, { every: false, patient: true });
   const where = !query.isPending && (
     <Loaded query={query}>
-      {({ run, question, lacks }) => (
+      {({ run, question, provisional, lacks }) => (
         <Hint>
           {run ? (
             <>
-              On <a href={listLink(status, { run, question }, { id })}>the list of run {run}</a>
+              On{' '}
+              <a href={listLink(status, { run, question }, { id })}>
+                the {provisional && 'provisional '}list of run {run}
+              </a>
               {question && `, “${question}”`}.
             </>
           ) : (

@@ -130,6 +130,12 @@ class AbsentBankTest {
     JsonNode named = provisional("--snapshot", first.get("snapshot"), "--method", "classic");
     assertList(id -> id % 3 != 2, named);
     assertEveryViewNamesTheBank(named);
+    for (String view : List.of("/next", "/record?id=0")) {
+      assertTrue(api.get(path(named) + view).ok().path("provisional").asBoolean(false), view);
+      assertFalse(api.get(path(first) + view).ok().has("provisional"), view);
+    }
+    String exported = api.get(path(named) + "/export").is(200).text();
+    assertTrue(exported.lines().skip(1).allMatch(row -> row.contains(",provisional")), exported);
     JsonNode alone = provisional("--without", "bank-02", "--neighbors", 5);
     assertEquals("[\"bank-02\",\"bank-03\"]", alone.get("without").toString());
 
@@ -248,6 +254,10 @@ class AbsentBankTest {
   @Test
   void thePagesShowAProvisionalListAsSuchAndARunsBytesAfterARestartAsAFloor() throws IOException {
     assertFalse(first.has("bytesAtLeast"));
+    // Without the absent bank, the first bank's records rank better.
+    provisional("--snapshot", first.get("snapshot"));
+    Eventually.holds("the bank's copy", () -> api.get("/v1/results/2").json().has("outliers"));
+    assertEquals(first.get("run"), api.get("/v1/listing?id=30").ok().get("run"));
     cluster.kill(NODE);
     String night = cluster.run("run", "--detach").ok().out().strip();
     String partial = provisional().get("run").asString();
@@ -259,6 +269,18 @@ class AbsentBankTest {
       browser.shows("#headline", "Provisional list of run " + partial, "Without " + BANK, "2 of 3");
       browser.shows("#notices", "This list is provisional: it leaves out " + BANK);
       browser.screenshot("provisional");
+      browser.checkSound();
+      browser.press(Browser.alt("jf"));
+      browser.shows("#saved", "Fraud");
+      browser.shows("#record", "Provisional, without " + BANK);
+      browser.click("nav a", "Verdicts");
+      browser.click("#verdicts a");
+      browser.shows(
+          "#record",
+          "the provisional list of run " + partial,
+          "Provisional, without " + BANK,
+          "Provisional score");
+      browser.screenshot("provisional-verdict");
       browser.checkSound();
 
       cluster.kill("coordinator-1", "coordinator-2", "coordinator-3");

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.Keys;
@@ -192,6 +193,26 @@ public final class Browser implements AutoCloseable {
       """);
   }
 
+  /** The next change is sent twice, as by a browser whose connection drops before the answer. */
+  void resendNextChange() {
+    driver.executeScript(
+        """
+      const {open, send, setRequestHeader} = XMLHttpRequest.prototype;
+      XMLHttpRequest.prototype.open = function (method, address) {
+        open.call(this, method, address);
+        if (method === 'GET' || address.includes('presence')) return;
+        XMLHttpRequest.prototype.open = open;
+        const first = new XMLHttpRequest();
+        first.open(method, address);
+        this.setRequestHeader = (...header) => [first, this].forEach(each => setRequestHeader.apply(each, header));
+        this.send = body => {
+          first.onloadend = () => send.call(this, body);
+          first.send(body);
+        };
+      };
+      """);
+  }
+
   /** Until a reload, the gateway's answers seem to have other text wherever this matches. */
   void rewriteAnswers(String expression, String replacement) {
     driver.executeScript(
@@ -211,9 +232,28 @@ public final class Browser implements AutoCloseable {
     rewriteAnswers("\"now\":\"[0-9]+", "\"now\":\"" + year);
   }
 
+  /** Shortcuts, for {@link #press}. */
+  public static String alt(String letters) {
+    return Keys.chord(Keys.ALT, letters);
+  }
+
   /** Sends keys to whatever has the focus. */
   public void press(CharSequence... keys) {
-    new Actions(driver).sendKeys(keys).perform();
+    press(() -> Duration.ZERO, keys);
+  }
+
+  void press(Supplier<Duration> pause, CharSequence... keys) {
+    var actions = new Actions(driver);
+    for (char key : String.join("", keys).toCharArray()) {
+      if (key == Keys.ALT.charAt(0)) {
+        actions.keyDown(Keys.ALT);
+      } else if (key == Keys.NULL.charAt(0)) {
+        actions.keyUp(Keys.ALT);
+      } else {
+        actions.sendKeys("" + key).pause(pause.get());
+      }
+    }
+    actions.perform();
   }
 
   /** Waits until all of an element is on the screen, and nothing covers it. */
@@ -358,6 +398,11 @@ public final class Browser implements AutoCloseable {
         false,
         driver.executeScript("return document.documentElement.scrollWidth > innerWidth"),
         "the page scrolls sideways");
+    assertEquals(
+        false,
+        driver.executeScript(
+            "return [...document.querySelectorAll('#record')].some(e => e.scrollWidth > e.clientWidth)"),
+        "the record's panel is cut off");
   }
 
   public void screenshot(String name) {

@@ -1,5 +1,9 @@
 package aloof.web;
 
+import static aloof.web.Browser.alt;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -137,6 +141,74 @@ class CasesPageTest {
 
   @Test
   @Order(1)
+  void aSentenceAfterACasesVerdictGoesIntoItsNote() {
+    openCase(32);
+    browser.click("#rows a", "128");
+    browser.click("#case-benign");
+    browser.shows("#saved", "m32");
+    browser.driver.executeScript("document.getElementById('case-benign').focus()");
+    browser.press("but ask him", alt("f"));
+    browser.holds("#case-note", "but ask him");
+    assertEquals("benign", verdict(128).path("verdict").asString());
+  }
+
+  @Test
+  @Order(1)
+  void aCaseIsJudgedJustAfterOneOfItsRecords() {
+    openCase(27);
+    browser.click("#rows a", "108");
+    // No poll brings the case's news.
+    browser.driver.executeScript(
+        "for (let timer = setInterval(() => {}); timer > 0; timer--) clearInterval(timer); window.setInterval = () => 0");
+    browser.press(alt("b"));
+    browser.shows("#case", "Benign 1 of 4");
+    browser.click("#case-fraud");
+    browser.confirm();
+    browser.shows("#saved", "m27");
+  }
+
+  @Test
+  @Order(1)
+  void aHoldersNameKeepsItsLineOnAPhone() {
+    browser.resize(400, 800);
+    visit("access");
+    browser.shows("#tokens", "admin");
+    String lines =
+        "return [...document.querySelectorAll('#tokens td:first-child bdi')].every(e => e.getClientRects().length === 1)";
+    assertEquals(true, browser.driver.executeScript(lines));
+  }
+
+  @Test
+  @Order(1)
+  void valuesThatLeftAreToldFromAnIdThatDid() {
+    JsonNode left = admin.get("/v1/disclosures/runs/1?format=json").ok().path("disclosures");
+    Map<Boolean, List<String>> byIdLeft =
+        left.valueStream()
+            .collect(
+                partitioningBy(
+                    each -> each.required("idLeft").asBoolean(),
+                    mapping(each -> each.path("id").asString(), toList())));
+    List<String> listed =
+        admin.get("/v1/results/1/review?bank=bank-01").ok().path("rows").findValuesAsString("id");
+    assertTrue(byIdLeft.get(true).containsAll(listed));
+    List<String> days = daysOwnList();
+    String nameless =
+        byIdLeft.get(false).stream().filter(id -> !days.contains(id)).findFirst().orElseThrow();
+    String csv = admin.get("/v1/disclosures/runs/1").is(200).text();
+    assertTrue(csv.matches("(?s)[^\n]*,idLeft\r?\n.*\\b" + nameless + ",1,[^\n]*,false.*"), csv);
+    String printed = cluster.run("disclosures", "--bank", "bank-01", "--id", nameless).ok().out();
+    assertTrue(printed.contains("never its id") && printed.contains("values only"), printed);
+
+    visit("privacy");
+    browser.type("#left-id", nameless, Keys.ENTER);
+    browser.shows("#left-outcome", "Only its values", "pseudonym has never left", "Values only");
+    browser.screenshot("values-only");
+    browser.type("#left-id", listed.getFirst(), Keys.ENTER);
+    browser.shows("#left-outcome", "Yes", "Its pseudonym left too");
+  }
+
+  @Test
+  @Order(1)
   void aCasesRefusedVerdictStaysInViewAfterSheHasLeft() throws IOException {
     openCase(26);
     browser.stall("cases", "PUT");
@@ -176,11 +248,11 @@ class CasesPageTest {
     openCase(29);
     browser.type("#find-id", "139", Keys.ENTER);
     browser.shows("#record h2", "139");
-    browser.press("b");
+    browser.press(alt("b"));
     browser.shows("#saved", "139");
     browser.click("#case-fraud");
     Eventually.holds("the case's verdict", () -> verdict(116).has("by"));
-    browser.press("u");
+    browser.press(alt("u"));
     browser.shows("#not-undone", "m29");
     assertEquals("benign", verdict(139).path("verdict").asString());
   }
@@ -203,9 +275,9 @@ class CasesPageTest {
     judge(124, "fraud", "his words");
     visit("list/1?id=124");
     browser.shows("#verdict", "his words");
-    browser.press("br");
+    browser.press(alt("br"));
     browser.shows("#saved", "Benign");
-    browser.press("u");
+    browser.press(alt("u"));
     browser.shows("#not-undone", "124", "Bo");
     assertEquals("benign", verdict(124).path("verdict").asString());
   }
@@ -338,6 +410,38 @@ class CasesPageTest {
 
   @Test
   @Order(3)
+  void aCaseStaysOnItsListThroughAReload() throws IOException {
+    cluster.up();
+    visit("list?question=full&attribute=merchant&value=m33");
+    browser.shows("#case", "4 listed records");
+    browser.type("#case-note", "half ");
+    String more = "id,x,y,card,merchant,channel\n900,90000,0,c,m33,web\n";
+    cluster
+        .run("ingest", "--bank", "bank-01", Files.writeString(folder.resolve("m33.csv"), more))
+        .ok();
+    cluster.run("run", "--top", 40).ok();
+    browser.shows("#notices", "The latest list is that of");
+    browser.reload();
+    browser.shows("#notices", "The latest list is that of");
+    browser.press("a note");
+    browser.click("#case-fraud");
+    browser.shows("#saved", "m33");
+    browser.screenshot("case-after-reload");
+    assertEquals("half a note", verdict(132).path("note").asString());
+    assertTrue(verdict(900).isMissingNode());
+    browser.resize(1366, 520);
+    browser.press(alt("j"));
+    browser.sees("#rows [aria-current]");
+    browser.screenshot("case-on-a-low-screen");
+    browser.resize(1440, 1000);
+    browser.click("#show-latest");
+    browser.shows("#case", "5 listed records");
+    browser.reload();
+    browser.shows("#case", "5 listed records");
+  }
+
+  @Test
+  @Order(4)
   void outcomesNameALostOwnList() {
     cluster.wipe("bank-01-node-01");
     cluster.up();
@@ -348,7 +452,7 @@ class CasesPageTest {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void aLoadStaysConfirmedThroughARestartWithoutTheLink() {
     browser.signIn(admin, "admin");
     Eventually.holds(
@@ -360,7 +464,7 @@ class CasesPageTest {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   @KnownBug("pages-unconfirmed-revocation-forgotten")
   void everyTabShowsThatARevocationIsNotConfirmed() {
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3");

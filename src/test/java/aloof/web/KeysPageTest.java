@@ -1,5 +1,6 @@
 package aloof.web;
 
+import static aloof.web.Browser.alt;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.interactions.Actions;
 
 /** Keys that are typed blindly, at any pace and delay, do what they would do one at a time. */
 @Tag("long")
@@ -54,27 +54,27 @@ class KeysPageTest {
     Change undo;
 
     void next() {
-      keys.append('j');
+      keys.append(alt("j"));
       pastEnd = open == TOP - 1;
       open = Math.min(open + 1, TOP - 1);
     }
 
     void back() {
-      keys.append('k');
+      keys.append(alt("k"));
       open -= pastEnd ? 0 : 1;
       pastEnd = false;
     }
 
     void judge(int kind) {
-      keys.append("fbd".charAt(kind));
+      keys.append(alt("fbx".substring(kind, kind + 1)));
       if (!pastEnd) {
         save(KINDS.get(kind));
       }
     }
 
     void note(String text) {
-      keys.append('n').append(text).append('?').append(Keys.BACK_SPACE);
-      keys.append(Keys.ENTER);
+      keys.append(text).append('?').append(Keys.BACK_SPACE);
+      keys.append(alt("s"));
       if (!pastEnd) {
         notes.merge(open, text, String::concat);
         if (kinds.get(open) != null) {
@@ -85,7 +85,7 @@ class KeysPageTest {
 
     void undo() {
       if (undo != null && !pastEnd) {
-        keys.append('u');
+        keys.append(alt("u"));
         open = undo.record();
         String shown = notes.getOrDefault(open, "");
         boolean draft = !shown.equals(kinds.get(open) == null ? "" : savedNotes.get(open));
@@ -163,11 +163,7 @@ class KeysPageTest {
   }
 
   private static void type(Desk desk, Random random, int slowestMillis) {
-    var actions = new Actions(browser.driver);
-    for (char key : desk.keys.toString().toCharArray()) {
-      actions.sendKeys("" + key).pause(Duration.ofMillis(random.nextInt(slowestMillis + 1)));
-    }
-    actions.perform();
+    browser.press(() -> Duration.ofMillis(random.nextInt(slowestMillis + 1)), desk.keys);
     desk.keys.setLength(0);
   }
 
@@ -223,7 +219,7 @@ class KeysPageTest {
   void keysAfterAClickJudgeItsRecordThoughALookupOrAnUndoWaited(boolean lookup) {
     Desk desk = open(3, "");
     browser.stall("replaces=|results/.*record.id=" + ids.get(7) + "$");
-    browser.press(lookup ? "/" + ids.get(7) + Keys.ENTER : "fu");
+    browser.press(lookup ? alt("l") + ids.get(7) + Keys.ENTER : alt("fu"));
     browser.click("#rows a", ids.get(5));
     browser.shows(OPEN, ids.get(5));
     desk.open = 5;
@@ -240,7 +236,7 @@ class KeysPageTest {
     browser.stall("record.id=mistyped");
     browser.type("#find-id", "mistyped");
     browser.click("#find button");
-    browser.press("f");
+    browser.press(alt("f"));
     browser.unstall();
     assertDone(desk);
   }
@@ -267,7 +263,7 @@ class KeysPageTest {
     Desk desk = open(99, "");
     browser.driver.get(ana.origin() + "/#list/1?id=never-loaded");
     browser.shows("#record", "had no record with this id");
-    browser.press("fn", "jet fuel card", Keys.ENTER);
+    browser.press(alt("f"), "jet fuel card", alt("s"));
     browser.shows(OPEN, "never-loaded");
     browser.click("#rows a", ids.get(desk.open));
     desk.judge(1);
@@ -289,7 +285,7 @@ class KeysPageTest {
     assertFalse(browser.asksBeforeClosing());
 
     browser.block("*/next*");
-    browser.press("kb");
+    browser.press(alt("kb"));
     browser.click("#rows a", ids.get(103));
     browser.shows("#keys-dropped", "1 key");
     browser.click("#dismiss-keys");

@@ -67,6 +67,22 @@ class LoadsPageTest extends OneBankPages {
   }
 
   @Test
+  void whatTheBrowserSendsTwiceIsToldAsDoneOnce() throws IOException {
+    visit(admin, "admin", "loads");
+    choose("resent", 5);
+    browser.resendNextChange();
+    browser.click("#load");
+    browser.shows("#upload-outcome .good", "Stored 1 row");
+    assertFalse(browser.texts("#upload-outcome").getFirst().matches("(?s).*(Nothing|again).*"));
+    browser.screenshot("upload-resent");
+
+    browser.resendNextChange();
+    browser.click("#undo-" + loads().at("/0/position"));
+    browser.confirm();
+    browser.shows("#loads .notice.good", "Undone");
+  }
+
+  @Test
   void anUnansweredUndoCanBeRepeated() {
     long position = load("undone-unheard");
     visit(admin, "admin", "loads");
@@ -101,6 +117,7 @@ class LoadsPageTest extends OneBankPages {
     choose("early", 1);
     browser.click("#load");
     browser.shows("#upload-outcome", "The earlier attempt had succeeded");
+    assertFalse(browser.texts("#upload-outcome").getFirst().contains("Press again"));
     assertEquals(2, admin.get("/v1/record?id=early").ok().at("/features/amount").asDouble());
   }
 

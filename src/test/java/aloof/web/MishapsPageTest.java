@@ -1,5 +1,6 @@
 package aloof.web;
 
+import static aloof.web.Browser.alt;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,7 +27,7 @@ class MishapsPageTest extends OneBankPages {
     open(97);
     loseTouch();
     browser.stall("replaces|next");
-    browser.press("fn", "first", Keys.ENTER, "jbn", "second", Keys.ENTER);
+    browser.press(alt("f"), "first", alt("sjb"), "second", alt("s"));
     browser.continueAt(otherGateway);
     becomes(97, "fraud", "first");
     becomes(98, "benign", "second");
@@ -37,9 +39,9 @@ class MishapsPageTest extends OneBankPages {
     JsonNode before = history(99);
     loseTouch();
     browser.stall("next");
-    browser.press("jdn", "third", Keys.ENTER);
+    browser.press(alt("jx"), "third", alt("s"));
     browser.continueAt(otherGateway);
-    browser.shows("#keys-dropped", "8 keys", "dnthird");
+    browser.shows("#keys-dropped", "7 keys", "‹Alt+X›third‹Alt+S›");
     assertEquals(before, history(99));
   }
 
@@ -51,11 +53,11 @@ class MishapsPageTest extends OneBankPages {
     loseTouch();
     browser.block(STATUS, "*/verdicts/record*", "*/review*");
     browser.loseNextAnswer();
-    browser.press("b");
+    browser.press(alt("b"));
     browser.shows("#verdict", "Not confirmed");
     becomes(1, "benign", "");
     browser.block("*/v1/*");
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#unsaved", ids.get(1));
     browser.block();
     becomes(1, "fraud", "");
@@ -65,7 +67,7 @@ class MishapsPageTest extends OneBankPages {
   @Test
   void aNoteIsContinuedAtItsEnd() {
     open(2);
-    browser.press("fn", "old", Keys.ENTER, "jkn", " new", Keys.ENTER);
+    browser.press(alt("f"), "old", alt("sjk"), " new", alt("s"));
     becomes(2, "fraud", "old new");
   }
 
@@ -73,18 +75,18 @@ class MishapsPageTest extends OneBankPages {
   void aNoteIsSavedThoughReadsAreLate() {
     open(99);
     browser.stall("/record|/review");
-    browser.press("jfn", "late", Keys.ENTER, "j");
+    browser.press(alt("jf"), "late", alt("sj"));
     becomes(100, "fraud", "late");
   }
 
   @Test
   void undoBringsNoErasedNoteBack() {
     open(4);
-    browser.press("n", "private", Keys.ENTER, "f");
+    browser.press("private", alt("f"));
     becomes(4, "fraud", "private");
     removeVerdict();
     admin.issue("Ben", "analyst").change("DELETE", "/v1/verdicts" + Http.id(ids.get(4)), "").ok();
-    browser.press("u");
+    browser.press(alt("u"));
     browser.shows("#not-undone", ids.get(4));
     browser.holds("#note", "");
     assertFalse(history(4).toString().contains("private"));
@@ -98,7 +100,7 @@ class MishapsPageTest extends OneBankPages {
     open(93);
     judgeFraud("anew");
     removeVerdict();
-    browser.press("u");
+    browser.press(alt("u"));
     becomes(93, "fraud", "anew");
   }
 
@@ -106,11 +108,11 @@ class MishapsPageTest extends OneBankPages {
   void aDraftNoteOutlastsTheUndoOfAnUnconfirmedRemoval() {
     open(94);
     judgeFraud("why");
-    browser.press("n", " not", Keys.ESCAPE);
+    browser.press(" not", Keys.ESCAPE);
     browser.block(CHANGES);
     browser.click("#remove-verdict");
     browser.shows("#verdict", "Not confirmed");
-    browser.press("u");
+    browser.press(alt("u"));
     browser.block();
     browser.shows("#saved", "Fraud");
     becomes(94, "fraud", "why");
@@ -120,11 +122,11 @@ class MishapsPageTest extends OneBankPages {
   @Test
   void aVerdictIsGivenAgainAfterAColleagueRemovedIt() {
     open(12);
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#saved", "Fraud");
     admin.change("DELETE", "/v1/verdicts" + Http.id(ids.get(12)), "").ok();
     browser.shows("#history", "(2)");
-    browser.press("f");
+    browser.press(alt("f"));
     becomes(12, "fraud", "");
   }
 
@@ -146,20 +148,44 @@ class MishapsPageTest extends OneBankPages {
   }
 
   @Test
+  void aVerdictAnErasureAndAPolicyThatTheBrowserSendsTwiceAreNotCalledRefused() {
+    open(64);
+    browser.resendNextChange();
+    judgeFraud("once");
+    browser.shows("#history", "(1)");
+    browser.resendNextChange();
+    removeVerdict();
+    browser.press(alt("u"));
+    browser.shows("#history", "(3)");
+    browser.click("#history summary");
+    browser.resendNextChange();
+    browser.click("#erase");
+    browser.confirm();
+    browser.shows("#history", "Note erased");
+    browser.lists("#saved, #history [role=alert]", List.of());
+
+    visit(admin, "admin", "privacy");
+    browser.type("#policy-budget", "800000");
+    browser.resendNextChange();
+    browser.click("#save-policy");
+    browser.shows("#policy-outcome", "Saved.");
+  }
+
+  @Test
   void aNamesakesVerdictIsNotReplacedUnasked() {
     var verdict = Map.of("verdict", "fraud", "note", "hers");
     admin.issue("Ana", "analyst").send("PUT", "/v1/verdicts" + Http.id(ids.get(13)), verdict).ok();
     open(13);
-    browser.press("b");
+    browser.press(alt("b"));
     browser.shows("#clash", "Ana has judged this record Fraud");
-    browser.press("r");
+    browser.press(alt("r"));
     becomes(13, "benign", "");
   }
 
   @Test
   void undoKeepsADraftNote() {
     open(5);
-    browser.press("fbn", "a thought", Keys.ESCAPE, "u");
+    browser.press(alt("fb"), "a thought", Keys.ESCAPE, alt("u"));
     browser.shows("#history", "(3)");
     becomes(5, "fraud", "");
     browser.holds("#note", "a thought");
@@ -170,9 +196,9 @@ class MishapsPageTest extends OneBankPages {
     open(6);
     loseTouch();
     browser.loseNextAnswer();
-    browser.press("f");
+    browser.press(alt("f"));
     becomes(6, "fraud", "");
-    browser.press("u");
+    browser.press(alt("u"));
     becomes(6, "", "");
   }
 
@@ -181,21 +207,26 @@ class MishapsPageTest extends OneBankPages {
     "80, fbu, '', fraud, ''",
     "81, fb, u, fraud, ''",
     "82, fuu, '', fraud, ''",
-    "83, dnwhy⏎u, '', bad-data, ''",
-    "84, nwhy⏎fn not⏎, u, fraud, why",
-    "85, fbn⏎u, '', fraud, ''"
+    "83, x|why|su, '', bad-data, ''",
+    "84, |why|f| not|s, u, fraud, why",
+    "85, fbsu, '', fraud, ''"
   })
   void undoTakesBackOnlyTheLastOfUnconfirmedChanges(
       int record, String cutOff, String later, String kind, String note) {
     open(record);
     browser.block(CHANGES);
-    browser.press(cutOff.replace("⏎", Keys.ENTER));
+    // Shortcuts and text take turns.
+    String[] parts = cutOff.split("\\|", -1);
+    browser.press(
+        IntStream.range(0, parts.length)
+            .mapToObj(at -> at % 2 == 0 ? alt(parts[at]) : parts[at])
+            .toArray(String[]::new));
     browser.lists("#keys-waiting", List.of());
     browser.shows("#verdict", "Not confirmed");
     browser.block();
     browser.shows("#saved");
     if (!later.isEmpty()) {
-      browser.press(later);
+      browser.press(alt(later));
     }
     becomes(record, kind, note);
   }
@@ -205,7 +236,7 @@ class MishapsPageTest extends OneBankPages {
   void aDraftNoteOutlastsTwoUnconfirmedUndos(int record, String keys, String kind) {
     open(record);
     browser.block(CHANGES);
-    browser.press(keys, "n", "why", Keys.ESCAPE, "uu");
+    browser.press(alt(keys), "why", Keys.ESCAPE, alt("uu"));
     browser.lists("#keys-waiting", List.of());
     browser.shows("#verdict", "Not confirmed");
     browser.block();
@@ -219,7 +250,7 @@ class MishapsPageTest extends OneBankPages {
     ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(87)) + "&replaces=0", "").ok();
     open(87);
     browser.block(CHANGES);
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#verdict", "Not confirmed");
     browser.block();
     becomes(87, "fraud", "");
@@ -228,12 +259,12 @@ class MishapsPageTest extends OneBankPages {
   @Test
   void anUnconfirmedNoteThatWasUndoneDoesNotStayAsADraft() {
     open(86);
-    browser.press("n", "why", Keys.ENTER, "f");
+    browser.press("why", alt("f"));
     browser.shows("#saved");
     browser.block(CHANGES);
-    browser.press("n", " not", Keys.ENTER);
+    browser.press(" not", alt("s"));
     browser.shows("#verdict", "Not confirmed");
-    browser.press("u");
+    browser.press(alt("u"));
     browser.holds("#note", "why");
   }
 
@@ -241,7 +272,7 @@ class MishapsPageTest extends OneBankPages {
   void aFailedSaveIsSentAgain() {
     open(7);
     browser.block(CHANGES);
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#verdict", "Not confirmed");
     browser.block();
     becomes(7, "fraud", "");
@@ -251,7 +282,7 @@ class MishapsPageTest extends OneBankPages {
   void aDraftOutlivesANewLoginLinkButNotAnotherPersons() {
     Http cleo = admin.issue("Cleo", "analyst");
     open(cleo, "Cleo", 8);
-    browser.press("n", "half");
+    browser.press("half");
     revoke(cleo);
     browser.signIn(admin.issue("Cleo", "analyst"), "Cleo");
     browser.click("#unsaved button", ids.get(8));
@@ -284,7 +315,7 @@ class MishapsPageTest extends OneBankPages {
   @Test
   void keysActAfterLookingUpTheOpenRecord() {
     open(10);
-    browser.press("/", ids.get(10), Keys.ENTER, "f");
+    browser.press(alt("l"), ids.get(10), Keys.ENTER, alt("f"));
     becomes(10, "fraud", "");
   }
 
@@ -359,7 +390,7 @@ class MishapsPageTest extends OneBankPages {
   @CsvSource({"70, true", "72, false"})
   void anErasedNoteDoesNotReturnWithHerNextVerdict(int record, boolean byHerself) {
     open(record);
-    browser.press("n", "a secret", Keys.ENTER, "f");
+    browser.press("a secret", alt("f"));
     browser.shows("#history", "(1)");
     if (byHerself) {
       browser.click("#history summary");
@@ -367,9 +398,9 @@ class MishapsPageTest extends OneBankPages {
       browser.click("#erase");
       browser.confirm();
       browser.shows("#verdict .byline", "No verdict yet");
-      browser.press("j");
+      browser.press(alt("j"));
     } else {
-      browser.press("j");
+      browser.press(alt("j"));
       admin.change("DELETE", "/v1/verdicts" + Http.id(ids.get(record)), "").ok();
       Eventually.holds(
           "the list shows the erasure",
@@ -377,7 +408,7 @@ class MishapsPageTest extends OneBankPages {
     }
     browser.shows(OPEN, ids.get(record + 1));
     browser.stall("/review|verdicts/record");
-    browser.press("k");
+    browser.press(alt("k"));
     browser.shows(OPEN, ids.get(record));
     browser.shows("#verdict .byline", "No verdict yet");
     browser.holds("#note", "");
@@ -387,7 +418,7 @@ class MishapsPageTest extends OneBankPages {
   @Test
   void aLostVerdictIsSentAgainAfterHerErasureButNotOverOne() {
     open(90);
-    browser.press("n", "a secret", Keys.ENTER, "f");
+    browser.press("a secret", alt("f"));
     browser.shows("#history", "(1)");
     browser.click("#history summary");
     browser.block("*/verdicts/record*");
@@ -395,14 +426,14 @@ class MishapsPageTest extends OneBankPages {
     browser.confirm();
     browser.shows("#verdict .byline", "No verdict yet");
     browser.block(CHANGES, "*/verdicts/record*");
-    browser.press("n", "anew", Keys.ENTER, "f");
+    browser.press("anew", alt("f"));
     browser.shows("#verdict", "Not confirmed");
     browser.block();
     becomes(90, "fraud", "anew");
 
     removeVerdict();
     browser.block(CHANGES);
-    browser.press("n", "private", Keys.ENTER, "f");
+    browser.press("private", alt("f"));
     browser.shows("#verdict", "Not confirmed");
     ana.change("DELETE", "/v1/verdicts" + Http.id(ids.get(90)), "").ok();
     browser.block();
@@ -419,7 +450,7 @@ class MishapsPageTest extends OneBankPages {
     ana.change("DELETE", verdict, "").ok();
     browser.block(CHANGES, "*/verdicts/record*");
     open(95);
-    browser.press("n", "anew", Keys.ENTER, "f");
+    browser.press("anew", alt("f"));
     browser.shows("#verdict", "Not confirmed");
     browser.block();
     Eventually.holds(
@@ -436,7 +467,7 @@ class MishapsPageTest extends OneBankPages {
     judgeFraud("private");
     browser.block("*/verdicts/record*", "*/review*");
     ana.change("DELETE", "/v1/verdicts" + Http.id(ids.get(60)), "").ok();
-    browser.press("b");
+    browser.press(alt("b"));
     browser.shows("#verdict", "Not saved: you removed", "No verdict yet");
     assertFalse(history(60).toString().contains("private"));
     browser.click("#save");
@@ -457,12 +488,12 @@ class MishapsPageTest extends OneBankPages {
   @Test
   void aRefusedNoteThatSheIsMendingIsNotSavedByAReload() {
     open(62);
-    browser.press("n", "x".repeat(1001), Keys.ENTER, "f");
+    browser.press("x".repeat(1001), alt("f"));
     browser.shows("#verdict", "too long");
     browser.type("#note", "half rewri", Keys.ESCAPE);
     browser.reload();
     browser.shows(OPEN, ids.get(62));
-    browser.press("jb");
+    browser.press(alt("jb"));
     becomes(63, "benign", "");
     assertEquals(0, history(62).path("revision").asInt());
   }
@@ -471,13 +502,13 @@ class MishapsPageTest extends OneBankPages {
   void anUnconfirmedVerdictIsSentAgainThoughSheTypedInItsNote() {
     open(74);
     browser.block(CHANGES);
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#verdict", "Not confirmed");
-    browser.press("n", "why", Keys.ESCAPE, "j");
+    browser.press("why", Keys.ESCAPE, alt("j"));
     browser.shows(OPEN, ids.get(75));
     browser.block();
     becomes(74, "fraud", "");
-    browser.press("k");
+    browser.press(alt("k"));
     browser.shows("#verdict", "A draft");
     browser.holds("#note", "why");
   }

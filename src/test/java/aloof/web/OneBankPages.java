@@ -1,5 +1,7 @@
 package aloof.web;
 
+import static aloof.web.Browser.alt;
+
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
 import java.io.IOException;
@@ -11,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
 /** A bank of three gateways with one list, and a browser. Each subclass gets its own. */
@@ -77,7 +78,7 @@ abstract class OneBankPages {
   }
 
   static void judgeFraud(String note) {
-    browser.press("n", note, Keys.ENTER, "f");
+    browser.press(note, alt("f"));
     browser.shows("#saved", "Fraud");
   }
 

@@ -363,7 +363,7 @@ class PageTest {
     browser.click("nav a", "Verdicts");
     browser.click("#verdicts a", "T-refunded");
     browser.shows("#verdict .byline", "Benign");
-    browser.type("#note", "Refund of a sofa", Keys.ENTER);
+    browser.type("#note", "Refund of a sofa", Browser.alt("s"));
     browser.shows("#verdicts", "Refund of a sofa");
     browser.click("#remove-verdict");
     browser.shows("#verdict .byline", "No verdict");
@@ -401,7 +401,7 @@ class PageTest {
     browser.type("#left-id", home, Keys.ENTER);
     browser.shows("#left-outcome", "has never left");
     browser.type("#left-id", " '" + MARKUP + " ", Keys.ENTER);
-    browser.shows("#left-outcome", MARKUP + " left in 1 run", "bank-02");
+    browser.shows("#left-outcome", MARKUP + " left in 1 run", "bank-02", "Its id left too");
     browser.block("*/v1/policy/changes*");
     browser.type("#policy-cap", "2.000", Keys.ENTER);
     browser.shows("#policy-outcome", "Not saved yet");

@@ -38,6 +38,7 @@ public final class PrivacyCommands {
   @Command(name = "disclosures", description = "Says which records have left a bank, and when.")
   public static final class Listing extends AtBank {
     private static final String LINE = "%6s  %8s  %-24s  %-12s  %s";
+    private static final String LAST_COLUMNS = "%-16s  %s";
 
     static final class Period {
       @Option(names = "--since", paramLabel = "TIME", description = "What left at or after this.")
@@ -57,7 +58,13 @@ public final class PrivacyCommands {
 
     public record Totals(long distinctRecords, @Nullable Long lostEntries, List<RunTotal> runs) {}
 
-    public record Departure(String run, long snapshot, Instant at, String askedBy, String id) {}
+    public record Departure(
+        String run,
+        long snapshot,
+        Instant at,
+        String askedBy,
+        String id,
+        @Nullable Boolean idLeft) {}
 
     public record Departures(
         @Nullable String id,
@@ -175,7 +182,8 @@ public final class PrivacyCommands {
                           d.getSnapshot(),
                           Instant.ofEpochMilli(d.getAt()),
                           d.getAskedBy(),
-                          d.getId()))
+                          d.getId(),
+                          d.hasIdLeft() ? d.getIdLeft() : null))
               .toList();
       if (json) {
         return RunJson.text(
@@ -189,15 +197,32 @@ public final class PrivacyCommands {
           run != null
               ? Text.format("%,d records left %s in run %d.", rows.size(), bank, run)
               : verdict(report),
-          "id",
+          LAST_COLUMNS.formatted("what left", "id"),
           rows.stream()
-              .map(d -> LINE.formatted(d.run(), d.snapshot(), d.at(), d.askedBy(), d.id()))
+              .map(
+                  d ->
+                      LINE.formatted(
+                          d.run(),
+                          d.snapshot(),
+                          d.at(),
+                          d.askedBy(),
+                          LAST_COLUMNS.formatted(whatLeft(d.idLeft()), d.id())))
               .toList());
+    }
+
+    private static String whatLeft(@Nullable Boolean idLeft) {
+      return idLeft == null ? "values, maybe id" : idLeft ? "values and id" : "values only";
     }
 
     private String verdict(DisclosureReport report) {
       if (report.getLinesCount() > 0) {
-        return "This record has left " + bank + ".";
+        boolean nameless =
+            report.getLostEntries() == 0
+                && report.getLinesList().stream()
+                    .allMatch(line -> line.hasIdLeft() && !line.getIdLeft());
+        return "This record has left "
+            + bank
+            + (nameless ? ", but only its values, and never its id." : ".");
       }
       if (report.getLostEntries() > 0) {
         return "The log of %s doesn't name the id '%s'.".formatted(bank, report.getId());

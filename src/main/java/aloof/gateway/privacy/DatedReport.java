@@ -16,7 +16,6 @@ import aloof.proto.TimeWindow;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,13 +28,14 @@ final class DatedReport {
   /** A page ends with the batch that reaches this many records. */
   private static final int PAGE = 50_000;
 
-  private record Known(RunRecord run, Set<ByteString> identified) {}
+  private record Known(RunRecord run, DepartedIds ids) {}
 
   private final Privacy privacy;
   private final String bank;
   private final DisclosureArchive archive;
   private final History history;
   private final Schema schema;
+  private final Set<Long> lacking;
   private final Map<Long, Known> runs = new HashMap<>();
 
   DatedReport(Privacy privacy, History history, Schema schema) {
@@ -44,6 +44,7 @@ final class DatedReport {
     archive = privacy.archive();
     this.history = history;
     this.schema = schema;
+    lacking = privacy.lost().byRun().keySet();
   }
 
   DisclosureReport.Builder page(DisclosureQuery.Period period, DisclosureReport.Builder report) {
@@ -113,33 +114,23 @@ final class DatedReport {
       if (complete) {
         item.setIsNew(newPlaces.contains(place));
       }
-      if (complete || known.identified().contains(id)) {
-        item.setIdLeft(known.identified().contains(id));
-      }
+      known.ids().left(id).ifPresent(item::setIdLeft);
     }
     return part;
   }
 
   private Known know(DisclosureBatch batch) {
-    Set<ByteString> identified = new HashSet<>(archive.identified(batch.getRun()));
     var brief = RunRecord.newBuilder().setRequestedBy("unknown");
     brief.setQuestion(
         Question.newBuilder().setRun(batch.getRun()).setSnapshot(batch.getSnapshot()));
     history
         .run(batch.getRun())
         .ifPresent(
-            run -> {
-              brief
-                  .setQuestion(History.brief(run.getQuestion()))
-                  .setRequestedBy(run.getRequestedBy())
-                  .setStanding(run.getStanding());
-              // An earlier release logged no ids, so its list is all that can be shown.
-              if (batch.getRecipientsCount() == 0) {
-                history.list(run).stream()
-                    .filter(entry -> entry.bank().equals(bank))
-                    .forEach(entry -> identified.add(entry.id().bytes()));
-              }
-            });
-    return new Known(brief.build(), identified);
+            run ->
+                brief
+                    .setQuestion(History.brief(run.getQuestion()))
+                    .setRequestedBy(run.getRequestedBy())
+                    .setStanding(run.getStanding()));
+    return new Known(brief.build(), new DepartedIds(privacy, history, batch.getRun(), lacking));
   }
 }

@@ -13,6 +13,7 @@ import aloof.proto.DisclosureReport;
 import aloof.proto.DisclosureState;
 import aloof.proto.PolicyReport;
 import aloof.proto.RunRecord;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -89,11 +90,16 @@ public record DisclosureReports(
   public DisclosureReport ofRun(long run) {
     var report = report();
     Schema own = schema();
+    Set<Long> lacking = privacy.lost().byRun().keySet();
+    var ids = new DepartedIds(privacy, history, run, lacking);
     for (DisclosureBatch batch : privacy.archive().batches(run)) {
       DisclosureReport.Line.Builder line = line(batch);
-      batch.getIdsList().forEach(id -> report.addLines(line.setId(own.format(new RecordId(id)))));
+      for (ByteString id : batch.getIdsList()) {
+        ids.left(id).ifPresentOrElse(line::setIdLeft, line::clearIdLeft);
+        report.addLines(line.setId(own.format(new RecordId(id))));
+      }
     }
-    if (privacy.lost().byRun().containsKey(run)) {
+    if (lacking.contains(run)) {
       addListed(report, run, _ -> true);
     }
     return report.build();
@@ -135,8 +141,15 @@ public record DisclosureReports(
 
   private DisclosureReport ofId(RecordId id) {
     var report = report().setId(schema().format(id));
-    privacy.search().find(id).forEach(batch -> report.addLines(line(batch).setId(report.getId())));
-    privacy.lost().byRun().keySet().forEach(run -> addListed(report, run, id::equals));
+    Set<Long> lacking = privacy.lost().byRun().keySet();
+    for (DisclosureBatch batch : privacy.search().find(id)) {
+      DisclosureReport.Line.Builder line = line(batch).setId(report.getId());
+      new DepartedIds(privacy, history, batch.getRun(), lacking)
+          .left(id.bytes())
+          .ifPresent(line::setIdLeft);
+      report.addLines(line);
+    }
+    lacking.forEach(run -> addListed(report, run, id::equals));
     try {
       report.setStored(stored.test(id));
     } catch (Unavailable _) {
@@ -164,7 +177,7 @@ public record DisclosureReports(
         .filter(wanted)
         .map(schema()::format)
         .filter(listed -> !logged.contains(listed))
-        .forEach(listed -> report.addLines(line.setId(listed)));
+        .forEach(listed -> report.addLines(line.setId(listed).setIdLeft(true)));
   }
 
   private DisclosureReport.Line.Builder line(DisclosureBatch batch) {

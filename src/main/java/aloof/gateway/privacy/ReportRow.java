@@ -18,8 +18,7 @@ public record ReportRow(
     String id,
     @JsonPropertyDescription("Absent for a run of release 0.2.0 or earlier.")
         @Nullable Boolean isNew,
-    @JsonPropertyDescription("Absent for an unlisted record in such a run.")
-        @Nullable Boolean idLeft,
+    @JsonPropertyDescription(ID_LEFT) @Nullable Boolean idLeft,
     @JsonPropertyDescription("The other members. The leading coordinator had it too.")
         List<String> to,
     String askedBy,
@@ -34,6 +33,8 @@ public record ReportRow(
     @Nullable Integer perBank,
     @Nullable Instant neighborsBefore,
     @JsonPropertyDescription("Asks for what follows all rows with this cursor.") String cursor) {
+  public static final String ID_LEFT =
+      "Whether its id, or under pseudonyms its pseudonym, left too, and not only its values. Absent for an unlisted record if the run is of release 0.2.0 or earlier, or the log has lost entries of it.";
 
   /** A page of the report. */
   public record ReportPage(

@@ -51,11 +51,19 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
       @JsonPropertyDescription(LOST) @Nullable Long lostEntries,
       List<RunTotal> runs) {}
 
-  record Departure(String id, String run, long snapshot, Instant at, String askedBy) {}
+  record Departure(
+      String id,
+      String run,
+      long snapshot,
+      Instant at,
+      String askedBy,
+      @JsonPropertyDescription(ReportRow.ID_LEFT) @Nullable Boolean idLeft) {}
 
   record RecordHistory(
       @JsonPropertyDescription("The id that was meant, without what pasting added.") String id,
-      boolean left,
+      @JsonPropertyDescription("Whether its values left. Each disclosure tells of its id.")
+          boolean left,
+      @JsonPropertyDescription("Whether ids leave only as pseudonyms.") boolean pseudonyms,
       @JsonPropertyDescription(
               "Whether the bank holds the record now. Absent if its machines can't tell.")
           @Nullable Boolean stored,
@@ -78,7 +86,8 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
           new Column<>("run", Departure::run),
           new Column<>("snapshot", Departure::snapshot),
           new Column<>("at", Departure::at),
-          new Column<>("askedBy", Departure::askedBy));
+          new Column<>("askedBy", Departure::askedBy),
+          new Column<>("idLeft", Departure::idLeft));
 
   private static final Parameter SINCE =
       Parameter.optional("since", "string", "What left at or after this date in UTC, or time.");
@@ -191,6 +200,7 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
     return new RecordHistory(
         report.getId(),
         !found.isEmpty(),
+        gateway.schema().pseudonyms().areOn(),
         report.hasStored() ? report.getStored() : null,
         found,
         recipients,
@@ -246,7 +256,8 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
                     "" + d.getRun(),
                     d.getSnapshot(),
                     Instant.ofEpochMilli(d.getAt()),
-                    d.getAskedBy()))
+                    d.getAskedBy(),
+                    d.hasIdLeft() ? d.getIdLeft() : null))
         .toList();
   }
 

@@ -71,6 +71,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
       @JsonPropertyDescription("The largest first.") List<Case> cases,
       @JsonPropertyDescription("Own listed records in which the attribute is empty.")
           int withoutValue,
+      @JsonPropertyDescription(ReviewApi.PROVISIONAL) @Nullable Boolean provisional,
       @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks,
       @JsonPropertyDescription(ReviewApi.LACKS) @Nullable String lacks) {}
 
@@ -113,6 +114,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
                 group -> describe(group.getKey(), group.getValue(), lastVerdicts(group.getValue())))
             .toList(),
         withoutValue,
+        ReviewApi.provisional(list.run()),
         lists.absentBanks(list),
         list.key().lacks());
   }

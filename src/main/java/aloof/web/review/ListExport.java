@@ -25,6 +25,8 @@ final class ListExport {
     List<Column<Row>> columns = new ArrayList<>(Row.COLUMNS);
     addAbsent(columns, "absent_banks", review.run());
     addAbsent(columns, "previous_absent_banks", review.previous());
+    addProvisional(columns, "list", review.run());
+    addProvisional(columns, "previous_list", review.previous());
     if (review.lacks() != null) {
       columns.add(new Column<>("lacks", _ -> review.lacks()));
     }
@@ -59,6 +61,12 @@ final class ListExport {
     List<String> absent = run == null ? null : run.absentBanks();
     if (absent != null) {
       columns.add(new Column<>(name, _ -> String.join(" | ", absent)));
+    }
+  }
+
+  private static void addProvisional(List<Column<Row>> columns, String name, @Nullable Run run) {
+    if (run != null && run.without() != null) {
+      columns.add(new Column<>(name, _ -> "provisional"));
     }
   }
 

@@ -19,11 +19,18 @@ import org.jspecify.annotations.Nullable;
 public record ListingApi(Gateway gateway, Reviews reviews) {
   private static final int RUNS = 100;
 
+  /** A provisional list has fewer records, so its ranks would beat those of the final one. */
+  private static final Comparator<RunRecord> NEWEST_FIRST =
+      Comparator.comparingLong(ListingApi::snapshot)
+          .reversed()
+          .thenComparing(run -> run.getStatus() == RunRecord.Status.PROVISIONAL);
+
   record Listing(
       @JsonPropertyDescription(
-              "Of the lists on the newest snapshot that have it, the one where it ranks best. Absent if none of the last 100 runs lists it.")
+              "Of the lists on the newest snapshot that have it, the one where it ranks best, and a final one before any provisional one. Absent if none of the last 100 runs lists it.")
           @Nullable String run,
       @JsonPropertyDescription("The name of that run's question.") @Nullable String question,
+      @JsonPropertyDescription(ReviewApi.PROVISIONAL) @Nullable Boolean provisional,
       @JsonPropertyDescription("Names lost own lists, which could not be searched.")
           @Nullable String lacks) {}
 
@@ -40,13 +47,13 @@ public record ListingApi(Gateway gateway, Reviews reviews) {
     List<RunRecord> newestFirst =
         gateway.history().listed(RUNS).stream()
             .filter(RunResult::hasList)
-            .sorted(Comparator.comparingLong(ListingApi::snapshot).reversed())
+            .sorted(NEWEST_FIRST)
             .toList();
     List<RunRecord> read = new ArrayList<>();
     RunRecord best = null;
     int bestRank = Reviews.UNRANKED;
     for (RunRecord run : newestFirst) {
-      if (best != null && snapshot(run) < snapshot(best)) {
+      if (best != null && NEWEST_FIRST.compare(run, best) > 0) {
         break;
       }
       read.add(run);
@@ -58,8 +65,9 @@ public record ListingApi(Gateway gateway, Reviews reviews) {
     }
     String lacks = reviews.lacks(read.stream());
     return best == null
-        ? new Listing(null, null, lacks)
-        : new Listing(Long.toString(RunFinder.id(best)), question(best), lacks);
+        ? new Listing(null, null, null, lacks)
+        : new Listing(
+            Long.toString(RunFinder.id(best)), question(best), ReviewApi.provisional(best), lacks);
   }
 
   private static long snapshot(RunRecord run) {

@@ -14,6 +14,7 @@ import aloof.model.PastedId;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.Explanation;
+import aloof.proto.RunRecord;
 import aloof.web.audit.AccessRecorder;
 import aloof.web.http.Call;
 import aloof.web.http.KeptReplies;
@@ -51,6 +52,9 @@ public final class ReviewApi {
   static final String LACKS =
       "Names an own list or a key for pseudonyms that the bank has lost, of this run or the one that it is compared with.";
 
+  static final String PROVISIONAL =
+      "Present if the list is provisional, so that its ranks and scores are not final.";
+
   private static final String DETAILS =
       "Of own records' times and attributes. Ask again while they are pending.";
 
@@ -71,6 +75,7 @@ public final class ReviewApi {
   record Step(
       @JsonPropertyDescription("Absent past the last one.") @Nullable Row row,
       @JsonPropertyDescription("Its place among the rows that pass the filters.") int offset,
+      @JsonPropertyDescription(PROVISIONAL) @Nullable Boolean provisional,
       @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks,
       @JsonPropertyDescription(DETAILS) Explanations.State details) {}
 
@@ -96,6 +101,7 @@ public final class ReviewApi {
       Explanations.State explanations,
       @Nullable String reason,
       @Nullable List<Row.Feature> features,
+      @JsonPropertyDescription(PROVISIONAL) @Nullable Boolean provisional,
       @JsonPropertyDescription("As in the run.") @Nullable List<String> absentBanks,
       @JsonPropertyDescription(LACKS) @Nullable String lacks,
       @JsonPropertyDescription(DETAILS) Explanations.State details) {}
@@ -157,6 +163,10 @@ public final class ReviewApi {
       recorder.viewed(call.account(), call.address(), RunFinder.id(list.previous()));
     }
     return list;
+  }
+
+  static @Nullable Boolean provisional(RunRecord run) {
+    return run.getStatus() == RunRecord.Status.PROVISIONAL ? true : null;
   }
 
   @Nullable List<String> absentBanks(Compared list) {
@@ -255,9 +265,10 @@ public final class ReviewApi {
                         reviews.explained(list, Duration.ZERO),
                         details.orElse(Map.of())),
                     passing.indexOf(line),
+                    provisional(list.run()),
                     absent,
                     state))
-        .orElse(new Step(null, 0, absent, state));
+        .orElse(new Step(null, 0, provisional(list.run()), absent, state));
   }
 
   private Reply export(Call call) {
@@ -329,6 +340,7 @@ public final class ReviewApi {
             found.state(),
             found.reason(),
             explanation == null ? null : reviews.features(list, explanation),
+            provisional(list.run()),
             absentBanks(list),
             list.key().lacks(),
             state(list, details.isPresent()));

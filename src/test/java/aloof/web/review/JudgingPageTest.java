@@ -1,5 +1,6 @@
 package aloof.web.review;
 
+import static aloof.web.Browser.alt;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -116,7 +117,7 @@ class JudgingPageTest {
         browser.driver.findElement(By.id("filter-verdict")).sendKeys(Keys.ARROW_DOWN);
         browser.lists(IDS, ids.subList(10, 110));
       }
-      browser.press("j");
+      browser.press(alt("j"));
       browser.shows(OPEN, ids.get(i));
       for (String part :
           List.of(
@@ -126,7 +127,7 @@ class JudgingPageTest {
       if (i == 9) {
         browser.screenshot("laptop");
       }
-      browser.press("n", "case " + i, Keys.ENTER, "fbd".substring(i % 3, i % 3 + 1));
+      browser.press("case " + i, alt("fbx".substring(i % 3, i % 3 + 1)));
       browser.shows("#saved", ids.get(i));
     }
     for (int i = 0; i < 20; i++) {
@@ -138,7 +139,7 @@ class JudgingPageTest {
         browser.driver.executeScript(
             "return [...document.querySelectorAll('#rows .scroll, td.drivers')].every(e => e.scrollWidth <= e.clientWidth)"),
         "something is cut off");
-    browser.press("u");
+    browser.press(alt("u"));
     becomes(19, "", "");
     browser.holds("#note", "case 19");
   }
@@ -147,15 +148,15 @@ class JudgingPageTest {
   @Order(2)
   void keysCrossPagesAndARecordHasALink() {
     open(browser, 99);
-    browser.press("j");
+    browser.press(alt("j"));
     browser.shows("#rows [aria-current]", ids.get(100));
     browser.driver.navigate().refresh();
     browser.shows("#rows [aria-current]", ids.get(100));
-    browser.press("k");
+    browser.press(alt("k"));
     browser.shows("#rows [aria-current]", ids.get(99));
     browser.driver.get(ana.origin() + "/#list/1" + Http.id(ids.getLast()));
     browser.shows("#record", ids.getLast(), "Rank");
-    browser.press("j");
+    browser.press(alt("j"));
     browser.shows("#step-message", "No more");
   }
 
@@ -163,10 +164,10 @@ class JudgingPageTest {
   @Order(2)
   void aDraftOutlivesAnotherRecordAndAReloadButNotSigningOut() {
     open(browser, 30);
-    browser.press("n", "half a thought", Keys.ESCAPE, "j");
+    browser.press("half a thought", Keys.ESCAPE, alt("j"));
     browser.shows(OPEN, ids.get(31));
     String tooLong = "x".repeat(1001);
-    browser.press("n", tooLong, Keys.ENTER, "f");
+    browser.press(tooLong, alt("f"));
     browser.shows("#verdict", "Not saved", "1,001 of 1,000");
     assertTrue(browser.asksBeforeClosing());
     browser.driver.navigate().refresh();
@@ -196,21 +197,21 @@ class JudgingPageTest {
 
       // Her page has not heard of his verdict when she gives hers.
       browser.block("*/v1/verdicts/record*", "*/review*");
-      browser.press("n", "a known customer", Keys.ENTER);
-      other.press("n", "stolen", Keys.ENTER, "f");
+      browser.press("a known customer", alt("s"));
+      other.press("stolen", alt("f"));
       becomes(40, "fraud", "stolen");
-      browser.press("b");
+      browser.press(alt("b"));
       browser.shows("#verdict", "Not saved", "Bo has judged this record Fraud", "stolen");
       browser.block();
       browser.sees("#replace");
       browser.screenshot("clash");
       assertEquals("Bo", verdict(40).path("by").asString());
-      browser.press("r");
+      browser.press(alt("r"));
       becomes(40, "benign", "a known customer");
 
       // His page shows hers, and still asks.
       other.shows("#verdict .byline", "by Ana");
-      other.press("d");
+      other.press(alt("x"));
       other.click("#keep");
       other.click("#history summary");
       other.shows("#history", "a known customer", "stolen");
@@ -236,7 +237,7 @@ class JudgingPageTest {
     browser.choose("#filter-bank", "bank-01");
     browser.lists(IDS, ids.subList(0, 100));
     open(browser, 50);
-    browser.press("fjbjfdj");
+    browser.press(alt("fjbjfxj"));
     browser.shows(OPEN, ids.get(53));
     becomes(50, "fraud", "");
     becomes(51, "benign", "");
@@ -245,7 +246,7 @@ class JudgingPageTest {
     browser.lists("#unsaved, #trouble", List.of());
 
     // One record's answer comes while the next one's first is on its way.
-    browser.press("f", "j");
+    browser.press(alt("fj"));
     browser.shows("#saved", ids.get(53));
     bo.send("PUT", "/v1/verdicts" + Http.id(ids.get(54)), Map.of("verdict", "benign")).ok();
     browser.shows("#history", "(1)");
@@ -259,7 +260,7 @@ class JudgingPageTest {
     browser.driver.executeScript(
         "for (let timer = setInterval(() => {}); timer > 0; timer--) clearInterval(timer)");
     browser.block("*replaces=*");
-    browser.press("b");
+    browser.press(alt("b"));
     browser.shows("#verdict", "Not confirmed", "Try again");
     browser.block();
     assertTrue(verdict(57).isMissingNode());
@@ -272,12 +273,12 @@ class JudgingPageTest {
   void aFailedRefreshIsNoFailedSaveAndAFailedSaveStaysInSight() {
     open(browser, 60);
     browser.block("*/review*");
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#saved", ids.get(60));
     browser.shows("#rows", "could not be refreshed");
     browser.shows("#rows [aria-current]", "Fraud");
     browser.block("*replaces=*");
-    browser.press("jbj");
+    browser.press(alt("jbj"));
     browser.shows("#unsaved", ids.get(61));
     browser.click("#unsaved button");
     browser.shows("#verdict", "Not confirmed", "Try again");
@@ -289,7 +290,7 @@ class JudgingPageTest {
     // A save whose answer is lost turns out to be saved. A letter typed in a menu judges nothing.
     open(browser, 62);
     browser.loseNextAnswer();
-    browser.press("d");
+    browser.press(alt("x"));
     browser.shows("#verdict .byline", "Bad data");
     browser.lists("#unsaved, #clash", List.of());
     browser.driver.findElement(By.id("filter-verdict")).sendKeys("f");
@@ -323,7 +324,7 @@ class JudgingPageTest {
                 .contains(gateways.get(1)));
     open(browser, 68);
     browser.block("*replaces=*");
-    browser.press("fjbj", "n", "written before the hang", Keys.ENTER);
+    browser.press(alt("fjbj"), "written before the hang", alt("s"));
     browser.shows("#unsaved", ids.get(68), ids.get(69));
     cluster.pause("bank-01-node-01");
     try {
@@ -335,8 +336,9 @@ class JudgingPageTest {
       becomes(68, "fraud", "");
       becomes(69, "benign", "");
       assertEquals(
-          gateways.get(1) + "/#list" + Http.id(ids.get(70)), browser.driver.getCurrentUrl());
-      browser.press("f");
+          gateways.get(1) + "/#list/1" + Http.id(ids.get(70)) + "&question=full",
+          browser.driver.getCurrentUrl());
+      browser.press(alt("f"));
       becomes(70, "fraud", "written before the hang");
     } finally {
       cluster.resume("bank-01-node-01");
@@ -348,7 +350,7 @@ class JudgingPageTest {
   void aGatewayWithoutItsMajoritySignsNobodyOutAndRecoversByItself() {
     open(browser, 80);
     cluster.kill("bank-01-node-02", "bank-01-node-03");
-    browser.press("f");
+    browser.press(alt("f"));
     browser.shows("#verdict", "Not confirmed");
     Eventually.holds("a 503", () -> ana.get("/v1/me").status() == 503);
     browser.driver.navigate().refresh();
@@ -357,7 +359,7 @@ class JudgingPageTest {
     cluster.up();
     browser.shows(OPEN, ids.get(80));
     browser.lists("#trouble", List.of());
-    browser.press("f");
+    browser.press(alt("f"));
     becomes(80, "fraud", "");
     browser.shows("#saved", ids.get(80));
   }
