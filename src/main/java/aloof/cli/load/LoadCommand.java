@@ -40,10 +40,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code ingest} and {@code delete} share. */
 abstract class LoadCommand implements Runnable {
-  /** In the cluster folder: what a loader remembers between commands. */
   /** A large load's garbage would take a gigabyte from the node beside it. A day's stays below. */
   private static final long TRIM_FROM_BYTES = 560 << 20;
 
+  /** In the cluster folder: what a loader remembers between commands. */
   private static final String LOADS = "loads";
 
   @Mixin ClusterOption cluster = new ClusterOption();
