@@ -230,6 +230,10 @@ final class Wire extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    close(Failure.noAnswer("the connection closed"));
+    close(
+        Failure.noAnswer(
+            isShakingHands()
+                ? "it hung up on the greeting; check that both ends are of one release"
+                : "the connection closed"));
   }
 }

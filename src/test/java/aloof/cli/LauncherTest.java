@@ -4,17 +4,23 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import aloof.model.Schema;
 import aloof.server.local.Launcher;
+import aloof.server.local.LocalCluster;
+import aloof.server.setup.ConsortiumPlan;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +59,18 @@ class LauncherTest {
                 .formatted(flag))
         .join()
         .ok();
+  }
+
+  /** A temporary folder may be mounted noexec, and Java's own TLS takes four times the CPU. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theLibraryForTlsRunsFromTheInstallation() {
+    LocalCluster.create(
+        temp, ConsortiumPlan.local(Schema.numbered(1, false), 1, 1, OptionalLong.empty(), false));
+    String script =
+        "ALOOF_JAVA_OPTS=-Xlog:library bash \"$BUILD/aloof\" doctor config/coordinator-1.conf";
+    String said = shell(script).join().out();
+    assertTrue(said.matches("(?s).*Loaded library [^\n]*/lib/native/[^\n]*tcnative.*"), said);
   }
 
   /** The JVM silently ignores a compiler flag for a class that has been renamed. */
