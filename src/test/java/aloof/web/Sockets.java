@@ -17,7 +17,6 @@ import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -30,10 +29,9 @@ final class Sockets {
     HostAndPort node = HostAndPort.fromString(cluster.folder().gateways(bank).getFirst());
     var sockets = certificateOf(cluster, holder).getSocketFactory();
     try (var socket = (SSLSocket) sockets.createSocket(node.getHost(), node.getPort())) {
-      SSLParameters parameters = socket.getSSLParameters();
-      parameters.setApplicationProtocols(new String[] {"h2"});
-      socket.setSSLParameters(parameters);
       socket.setSoTimeout(120_000);
+      // An empty hello, which the node answers with its version.
+      socket.getOutputStream().write(new byte[13]);
       return socket.getInputStream().read() >= 0;
     } catch (SSLException | SocketException e) {
       return false;

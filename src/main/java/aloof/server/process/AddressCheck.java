@@ -54,7 +54,8 @@ final class AddressCheck {
 
   /** Returns once the process has reached itself, and ends it if it reaches another. */
   void confirm() {
-    Optional<Int64Value> answer = ask();
+    // The first try may wait behind the handshakes of a whole bank.
+    Optional<Int64Value> answer = ask().or(this::ask);
     if (answer.isEmpty()) {
       LOG.log(
           System.Logger.Level.WARNING,
