@@ -66,3 +66,22 @@ Sparing three machines adds 3 / (N - 3) to the others' work. Heartbeats alone ha
 A new bank's members bring no partitions. With 888 partitions on 219 machines, twelve would have five where the others have four, and every run waits for those. An existing bank has that unevenness, as one that has grown does.
 
 On real processes, a bank of 48 with 2 million records of 0.6.0 was upgraded. Its members were empty within half a minute of its being ready, and a run gave the same digest as before.
+
+The simulation's banks are too small to spare anyone. With the limits cut to 7 machines and 2 compactions, and banks of up to 9, all of 320 seeds passed: 200 plain, 60 with runbooks and 60 with restores.
+
+## On 222 machines
+
+One run of d8bdc494 on one-core machines with 4 GiB, each loading 25 million generated `payments` at once. That build also has the new transport and the catalog's batches, so the gain is not this entry's alone.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| The founding | 23 taken for silent | 23 s, none |
+| First loads: half; 90%; the last | 219 within 13 minutes, and then the bank fell | 533; 571; 587 s, with no election and no failed load |
+| Pieces | 1.6 million | 194,472 |
+| A member's memory and threads | 2.2 GB, 787 | 0.3 GB, at most 144 |
+| A restart of all, with a warm page cache | Not after four minutes | 32 s |
+
+The members used 72 to 99 CPU seconds. The fullest machine used 2.7 GB, although its loader had no trimmer yet.
+
+Spooling took 115 s. Then nodes were idle for 41 to 62% of the time: every loader has pieces for the slowest machines, of which one waited for its disk 63% of the time and several lost 45% to their hosts.
+A bank of 4 beside it took 392 s. To get below that, a slow machine's copies would have to follow after the commit.

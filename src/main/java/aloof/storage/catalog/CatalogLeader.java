@@ -12,6 +12,7 @@ import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The catalog leader's duties: it admits machines, replaces silent and failing ones, and ends stale
@@ -72,7 +73,9 @@ public final class CatalogLeader {
     Placement placement = bank.placement();
     for (BankMachine node : roster.present()) {
       BankLayout layout = catalog.head().getLayout();
-      if (MachineAddresses.present(layout, node).getEpoch() != layout.getEpoch()) {
+      // Most are as the catalog has them, and a search for each would cost the square of a bank.
+      if (!bank.placement().machine(node.getName()).equals(Optional.of(node))
+          && MachineAddresses.present(layout, node).getEpoch() != layout.getEpoch()) {
         LOG.log(System.Logger.Level.INFO, "Taking in " + node.getName() + ".");
         bank.submit(CatalogCommand.newBuilder().setPresent(node));
       }
