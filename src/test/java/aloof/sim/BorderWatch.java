@@ -5,6 +5,7 @@ import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
+import aloof.proto.Batch;
 import aloof.proto.FromBank;
 import aloof.proto.Hint;
 import aloof.proto.LedgerCommand;
@@ -15,6 +16,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
+import aloof.solve.CreditWatch;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import com.google.common.collect.HashBasedTable;
@@ -66,6 +68,13 @@ final class BorderWatch implements World.Tap {
     /** New records that have reached no coordinator, by bank and token. */
     final Table<String, ByteString, Sent> underWay = HashBasedTable.create();
 
+    /** For a run in waves, by bank. */
+    final Map<String, CreditWatch> credits = new HashMap<>();
+
+    CreditWatch credit(String bank) {
+      return credits.computeIfAbsent(bank, _ -> new CreditWatch());
+    }
+
     int total() {
       return left.values().stream().mapToInt(Set::size).sum();
     }
@@ -89,6 +98,7 @@ final class BorderWatch implements World.Tap {
   private final World world;
   private final Referee referee;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
+  private final Map<Long, Long> recordsOfRun = new HashMap<>();
   private final Map<Long, Heard> attempts = new HashMap<>();
   private final Map<Long, Run> runs = new HashMap<>();
   private final Map<String, LimitWatch> limits = new HashMap<>();
@@ -132,6 +142,11 @@ final class BorderWatch implements World.Tap {
         run.leftAsNew.remove(site.name, sent.id());
         run.fresh.remove(sent.values());
       }
+      run.credit(site.name)
+          .forget(
+              run.underWay.row(site.name).keySet().stream()
+                  .map(token -> token.asReadOnlyByteBuffer().getInt())
+                  .toList());
       forgotten.clear();
     }
   }
@@ -147,6 +162,9 @@ final class BorderWatch implements World.Tap {
       Question question = message.getSolve().getQuestion();
       Run run = run(question.getRun());
       questionOfAttempt.put(news.getAttempt(), question);
+      run.credit(site.name).entering(message.getSolve());
+      recordsOfRun.merge(
+          question.getRun(), message.getSolve().getAdvance().getWave().getRecords(), Math::max);
       if (message.getSolve().hasGuidance()) {
         run.cutoffs.add(message.getSolve().getGuidance().getCutoff().getScore());
       }
@@ -179,6 +197,9 @@ final class BorderWatch implements World.Tap {
     checkStandIns(reply.getDisclose().getBoundsList());
     if (reply.getDisclose().getTokensCount() > 0) {
       checkCandidates(site, question, reply, sealed);
+    }
+    if (reply.getAdvance().hasBatch()) {
+      checkBatch(site, question, reply, sealed);
     }
   }
 
@@ -223,7 +244,7 @@ final class BorderWatch implements World.Tap {
             .max(Comparator.comparingInt(List::size))
             .orElseThrow();
     List<RecordId> ids = new ArrayList<>();
-    for (ByteString token : reply.getDisclose().getTokensList()) {
+    for (ByteString token : tokens(reply)) {
       int place = token.asReadOnlyByteBuffer().getInt();
       sim.check(
           token.size() == Integer.BYTES && place < logged.size(),
@@ -234,10 +255,55 @@ final class BorderWatch implements World.Tap {
     return ids;
   }
 
-  private void checkCandidates(Site site, Question question, BankReply reply, Points sealed) {
+  private static List<ByteString> tokens(BankReply reply) {
+    return reply.hasDisclose()
+        ? reply.getDisclose().getTokensList()
+        : reply.getAdvance().getBatch().getTokensList().stream()
+            .map(token -> ByteString.copyFrom(Ints.toByteArray(token)))
+            .toList();
+  }
+
+  private void checkBatch(Site site, Question question, BankReply reply, Points sealed) {
     Run run = run(question.getRun());
-    Set<RecordId> left = run.left(site.name);
     List<RecordId> ids = records(site, reply);
+    List<double[]> points = checkValues(site, question, ids, sealed);
+    Batch batch = reply.getAdvance().getBatch();
+    List<ByteString> tokens = tokens(reply);
+    Set<Integer> fresh = new HashSet<>();
+    for (int c = 0; c < ids.size(); c++) {
+      run.left(site.name).add(ids.get(c));
+      if (run.everLeft.put(site.name, ids.get(c))
+          && !wasLogged(site, ids.get(c), question.getRun())) {
+        fresh.add(batch.getTokens(c));
+        run.underWay.put(
+            site.name, tokens.get(c), new Sent(ids.get(c), Doubles.asList(points.get(c))));
+      }
+    }
+    checkLimits(site, question, ids);
+    double share =
+        (double) referee.books(site).pinnedRows(question.getSnapshot()).size()
+            / recordsOfRun.get(question.getRun());
+    run.credit(site.name)
+        .leaving(batch, question, share, fresh::contains)
+        .ifPresent(
+            broken -> sim.check(false, "In run %d, %s %s", question.getRun(), site.name, broken));
+    sim.mark("batches of waves checked");
+  }
+
+  private void checkLimits(Site site, Question question, List<RecordId> ids) {
+    RunRecord record =
+        site.gateways.values().stream()
+            .flatMap(gateway -> gateway.history().run(question.getRun()).stream())
+            .findFirst()
+            .orElseThrow();
+    long distinct = limits.get(site.name).leave(record, ids);
+    if (distinct > run(question.getRun()).left(site.name).size() && world.plan.cap().isPresent()) {
+      sim.mark("cap held over several runs");
+    }
+  }
+
+  private List<double[]> checkValues(
+      Site site, Question question, List<RecordId> ids, Points sealed) {
     Map<RecordId, Row> rows = referee.books(site).pinnedRows(question.getSnapshot());
     Schema schema = referee.schemaOf(question.getSnapshot());
     double[] scales = schema.scales();
@@ -251,6 +317,14 @@ final class BorderWatch implements World.Tap {
           "%s sent another record than it logged",
           site.name);
     }
+    return points;
+  }
+
+  private void checkCandidates(Site site, Question question, BankReply reply, Points sealed) {
+    Run run = run(question.getRun());
+    Set<RecordId> left = run.left(site.name);
+    List<RecordId> ids = records(site, reply);
+    List<double[]> points = checkValues(site, question, ids, sealed);
     for (Hint hint : reply.getDisclose().getHintsList()) {
       // Inside the bank, its name is the record's id.
       sim.check(
@@ -278,15 +352,7 @@ final class BorderWatch implements World.Tap {
         run.underWay.remove(site.name, reply.getDisclose().getTokens(c));
       }
     }
-    RunRecord record =
-        site.gateways.values().stream()
-            .flatMap(gateway -> gateway.history().run(question.getRun()).stream())
-            .findFirst()
-            .orElseThrow();
-    long distinct = limits.get(site.name).leave(record, ids);
-    if (distinct > left.size() && world.plan.cap().isPresent()) {
-      sim.mark("cap held over several runs");
-    }
+    checkLimits(site, question, ids);
     int waiting = Multisets.difference(run.fresh, run.judged).size();
     sim.check(
         !anyNew || waiting <= credit(question, run.fresh.size() - waiting),
@@ -311,9 +377,9 @@ final class BorderWatch implements World.Tap {
   /** A deposed gateway may write to a closed link, so a report need only cover what arrived. */
   @Override
   public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
-    if (message.getSolved().hasDisclose()) {
+    if (!tokens(message.getSolved()).isEmpty()) {
       Run run = run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun());
-      List<ByteString> tokens = message.getSolved().getDisclose().getTokensList();
+      List<ByteString> tokens = tokens(message.getSolved());
       run.arrived.computeIfAbsent(site.name, _ -> new HashSet<>()).addAll(tokens);
       tokens.forEach(token -> run.underWay.remove(site.name, token));
     }

@@ -427,7 +427,11 @@ List<Piece> pieces = open(view, refs);
   public static void main(String[] args) throws IOException {
     boolean allCaught = true;
     for (Variant bug :
-        Iterables.concat(BUGS, Lists.transform(STAGED, Staged::bug), OVERDRAFTS.keySet())) {
+        Iterables.concat(
+            BUGS,
+            Lists.transform(STAGED, Staged::bug),
+            OVERDRAFTS.keySet(),
+            InWaves.BUGS.keySet())) {
       if (args.length < 3 || bug.name().contains(args[2])) {
         allCaught &= firstFailure(bug, args[0], args[1]).isPresent();
       }

@@ -124,6 +124,15 @@ class SimulationTest {
     assertTrue(report.contains("100 of 100 seeds passed"), report);
   }
 
+  @Test
+  @Tag("long")
+  void thePromisesHoldInWaves() throws IOException {
+    String report = report(InWaves.VARIANT, 100);
+    assertTrue(
+        report.contains("100 of 100 seeds passed") && report.contains("batches of waves checked"),
+        report);
+  }
+
   /** Shows that the seeds with small waves do reach a second wave. */
   @Test
   @Tag("long")

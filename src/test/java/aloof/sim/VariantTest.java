@@ -18,6 +18,7 @@ class VariantTest {
         PlantedBugs.BUGS.stream(),
         PlantedBugs.STAGED.stream().map(PlantedBugs.Staged::bug),
         PlantedBugs.OVERDRAFTS.keySet().stream(),
+        InWaves.BUGS.keySet().stream(),
         Stream.of(SmallCells.VARIANT, SmallWaves.VARIANT, SmallWindows.VARIANT));
   }
 

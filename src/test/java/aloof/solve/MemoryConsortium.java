@@ -20,12 +20,16 @@ import aloof.solve.bank.BankScorer;
 import aloof.solve.bank.BankSolver;
 import aloof.solve.bank.DisclosureLog;
 import aloof.solve.bank.DisclosureLog.Candidate;
+import aloof.solve.bank.DisclosureLog.Room;
 import aloof.solve.bank.Machines;
 import aloof.solve.bank.Notary;
 import aloof.solve.bank.OwnLists;
 import aloof.solve.consortium.Banks;
+import aloof.solve.consortium.Hub;
 import aloof.solve.consortium.Outcome;
+import aloof.solve.consortium.RunGroup;
 import aloof.solve.consortium.RunKeeper;
+import aloof.solve.consortium.RunKeeper.Precedent;
 import aloof.solve.consortium.RunSolver;
 import aloof.solve.consortium.ScoreSolver;
 import aloof.solve.plan.MeasuredPlanner;
@@ -87,6 +91,9 @@ final class MemoryConsortium implements Banks {
 
   /** Whether the cap also binds a run's own records, however free they are, as a bank's does. */
   boolean capsOwn;
+
+  /** Whether the ladder goes in waves. */
+  boolean waves = Boolean.getBoolean(RunGroup.WAVES);
 
   /** False is like an allowance of 0. */
   boolean allowsNew = true;
@@ -518,13 +525,21 @@ final class MemoryConsortium implements Banks {
                       keeper,
                       scheduler)
                   .solve()
-              : new RunSolver(
-                      question.setRun(runs).setSnapshot(snapshot).build(),
-                      this,
-                      keeper,
-                      planners.get(),
-                      scheduler)
-                  .solve();
+              : waves && question.getMethod() == Question.Method.LADDER
+                  ? new Hub(
+                          question.setRun(runs).setSnapshot(snapshot).build(),
+                          this,
+                          keeper,
+                          CompletableFuture.completedFuture(true),
+                          scheduler)
+                      .solve()
+                  : new RunSolver(
+                          question.setRun(runs).setSnapshot(snapshot).build(),
+                          this,
+                          keeper,
+                          planners.get(),
+                          scheduler)
+                      .solve();
       if (outcome instanceof Outcome.Proposal proposal) {
         lists.merge(
             kind,

@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.proto.Batch;
 import aloof.proto.DiscloseReply;
 import aloof.proto.News;
 import aloof.proto.Points;
@@ -23,6 +24,14 @@ public final class SealedValues {
       byText.put(batch.getPrints(), own);
       at += batch.getCount();
     }
+  }
+
+  public void note(Batch batch, Points values) {
+    byText.put(batch.getSealed().getValues(), Codec.points(values, batch.getTokensCount()));
+  }
+
+  public List<double[]> open(Sealed batch) {
+    return byText.get(batch.getValues());
   }
 
   /** With the values of all its candidates, also of those that the coordinator has dropped. */

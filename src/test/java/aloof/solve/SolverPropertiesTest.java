@@ -83,7 +83,28 @@ class SolverPropertiesTest {
         });
   }
 
+  /** With and without windows and own lists. */
+  @Property(tries = 90, seed = "20270110", shrinking = ShrinkingMode.OFF)
+  void aListInWavesEqualsThePooledOne(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    check(
+        seed,
+        true,
+        () -> {
+          var question =
+              Question.newBuilder().setPerBank(new int[] {0, 0, 0, 1, 30, 250}[random.nextInt(6)]);
+          if (random.nextInt(3) == 0) {
+            question.getWindowBuilder().setSince(random.nextInt(TIMES));
+          }
+          return question;
+        });
+  }
+
   private static void check(long seed, Supplier<Question.Builder> windows) {
+    check(seed, false, windows);
+  }
+
+  private static void check(long seed, boolean waves, Supplier<Question.Builder> windows) {
     SplittableRandom random = new SplittableRandom(seed);
     int features = new int[] {1, 2, 3, 7, 17, 40, 40, 67, 131}[random.nextInt(9)];
     boolean scaled = random.nextInt(5) == 0;
@@ -97,6 +118,7 @@ class SolverPropertiesTest {
         new MemoryConsortium(
             schema, 1 + random.nextInt(4), new int[] {1, 2, 2, 3, 6}[random.nextInt(5)], SCHEDULER);
     consortium.cap = Long.MAX_VALUE;
+    consortium.waves |= waves;
     VoucherWatch watch = new VoucherWatch(consortium);
     consortium.steerer = watch::sent;
     consortium.listener = watch;
@@ -109,7 +131,10 @@ class SolverPropertiesTest {
       int k = random.nextInt(4) > 0 ? usualK : 1 + random.nextInt(130);
       int top = new int[] {1, 3, 10, 40, 300}[random.nextInt(5)];
       List<Entry> all = pooled(consortium, schema, k);
-      for (Question.Method method : List.of(Question.Method.LADDER, Question.Method.CLASSIC)) {
+      for (Question.Method method :
+          waves
+              ? List.of(Question.Method.LADDER)
+              : List.of(Question.Method.LADDER, Question.Method.CLASSIC)) {
         var question =
             windows
                 .get()

@@ -4,7 +4,11 @@ import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.Claim;
+import aloof.proto.Inquiry;
 import aloof.proto.News;
+import aloof.proto.Points;
+import aloof.proto.Sealed;
 import aloof.proto.Vouchers;
 import aloof.solve.proof.Rings;
 import aloof.solve.protocol.Codec;
@@ -27,6 +31,7 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
   private final Map<List<Long>, double[]> byPlace = new HashMap<>();
   private final Map<Long, double[]> byHandle = new HashMap<>();
   private final Map<Long, List<Double>> rings = new HashMap<>();
+  private final Map<String, Sealed> lastBatches = new HashMap<>();
   private final List<BankRequest> claims = new ArrayList<>();
 
   VoucherWatch(MemoryConsortium consortium) {
@@ -43,13 +48,29 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
     if (request.getMeasure().getClaimsCount() > 0) {
       claims.add(request);
     }
+    for (Inquiry inquiry : request.getInquire().getInquiriesList()) {
+      note(inquiry.getClaimsList(), inquiry.getSealed());
+    }
     return request;
+  }
+
+  private void note(List<Claim> made, Sealed batch) {
+    for (int c = 0; c < made.size(); c++) {
+      rings.put(made.get(c).getHandle(), Doubles.asList(Rings.of(made.get(c))));
+      byHandle.put(made.get(c).getHandle(), sealed.open(batch).get(c));
+    }
   }
 
   @Override
   public synchronized void accept(BankRequest request, BankReply reply) {
-    sealed.note(
-        reply.getDisclose(), consortium.gateway(reply.getBank()).sealedValues(request, reply));
+    Points values = consortium.gateway(reply.getBank()).sealedValues(request, reply);
+    note(request.getAdvance().getClaimsList(), lastBatches.get(reply.getBank()));
+    if (reply.getAdvance().hasBatch()) {
+      sealed.note(reply.getAdvance().getBatch(), values);
+      lastBatches.put(reply.getBank(), reply.getAdvance().getBatch().getSealed());
+    } else {
+      sealed.note(reply.getDisclose(), values);
+    }
     if (reply.hasVouchers()) {
       claims.forEach(this::note);
       claims.clear();

@@ -127,6 +127,15 @@ public final class Covers {
     return best;
   }
 
+  /** The same from a probe's finds. The hosts are measured, or its margins would stay for good. */
+  public @Nullable Seat beside(double[] point, List<Search.Neighbor> found) {
+    int[] hosts =
+        changes() == 0
+            ? new int[0]
+            : hosts(found.stream().mapToInt(Search.Neighbor::ref).toArray());
+    return hosts.length == 0 ? null : beside(index.measure(hosts, point));
+  }
+
   /** Seats a record that came after its group's proof. */
   public void adopt(int ref, Seat seat) {
     Seat old = seatOf(ref);
@@ -141,7 +150,7 @@ public final class Covers {
    * helps.
    */
   double adopt(int ref, Witnesses near, double floor) {
-    int[] hosts = hosts(near);
+    int[] hosts = hosts(near.refs());
     if (hosts.length == 0) {
       return Double.POSITIVE_INFINITY;
     }
@@ -165,14 +174,14 @@ public final class Covers {
     return place < 0 ? null : seats.get(place);
   }
 
-  private synchronized int[] hosts(Witnesses near) {
+  private synchronized int[] hosts(int[] near) {
     return seats.isEmpty()
         ? new int[0]
-        : Arrays.stream(near.refs()).filter(places::containsKey).limit(HOSTS).toArray();
+        : Arrays.stream(near).filter(places::containsKey).limit(HOSTS).toArray();
   }
 
   /** Infinite if nothing covers the record. */
-  double bound(int ref) {
+  public double bound(int ref) {
     Seat seat = seatOf(ref);
     return Math.min(asCenter(ref), seat == null ? Double.POSITIVE_INFINITY : seat.bound(k));
   }

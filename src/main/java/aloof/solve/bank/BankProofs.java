@@ -7,6 +7,8 @@ import aloof.proto.Vouchers;
 import aloof.solve.proof.WitnessCounts;
 import aloof.task.Scheduler;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * A gateway's part in checking the proofs. It confirms the bank's own by itself, and only the
@@ -14,15 +16,24 @@ import java.util.concurrent.CompletableFuture;
  */
 record BankProofs(NodeTree tree, int k, Scheduler scheduler) {
   Vouchers vouch(Vouch request) {
+    return vouch(request, k, this::count, this::confirm, scheduler);
+  }
+
+  static Vouchers vouch(
+      Vouch request,
+      int k,
+      LongFunction<Vouchers> count,
+      Consumer<Confirm> confirm,
+      Scheduler scheduler) {
     if (request.getAfter() > 0) {
-      return count(request.getAfter());
+      return count.apply(request.getAfter());
     }
-    CompletableFuture<Vouchers> shared = scheduler.fork("count witnesses", () -> count(0));
+    CompletableFuture<Vouchers> shared = scheduler.fork("count witnesses", () -> count.apply(0));
     for (long after = Long.MIN_VALUE; after < 0; ) {
-      Vouchers own = count(after);
+      Vouchers own = count.apply(after);
       Confirm.Builder holding = WitnessCounts.confirm(own, own, k);
       if (holding.getHandlesCount() > 0) {
-        confirm(holding.build());
+        confirm.accept(holding.build());
       }
       after = own.getMore() ? WitnessCounts.last(own) : 0;
     }

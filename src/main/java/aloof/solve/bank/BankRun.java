@@ -7,7 +7,6 @@ import aloof.model.Squares;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Certificate;
 import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.Disclose;
@@ -165,13 +164,7 @@ final class BankRun {
     try {
       return answer(request, key);
     } catch (RunTokens.Lost _) {
-      // To begin again would log other records in the lost ones' places, and hide the loss from
-      // the limits, which count a run's lost entries by the ledger's tally.
-      return hopeless(
-          request,
-          view.bank()
-              + " has lost its log of some records that left in this run, as when it is"
-              + " restored or its folders are put back. Start a new run.");
+      return hopeless(request, RunTokens.lost(view.bank()));
     } catch (Refusal e) {
       if (!view.shards().losses.isLost()) {
         throw e;
@@ -226,6 +219,7 @@ final class BankRun {
         }
 
         case CERTIFY -> reply.setCertify(certify(request.getCertify()));
+        case BEGIN, ADVANCE, INQUIRE -> throw new Refusal("Only a run in waves has that step.");
         case STEP_NOT_SET -> {}
       }
     }
@@ -573,34 +567,9 @@ final class BankRun {
     BrokenInvariant.check(
         listed.entrySet().stream().allMatch(entry -> verdict(entry.getKey()) == entry.getValue()),
         Invariant.SCORE_NOT_VERDICT);
-    var certificate =
-        Certificate.newBuilder()
-            .setBank(view.bank())
-            .setRun(question.getRun())
-            .setSnapshot(question.getSnapshot())
-            .setDigest(Entry.digest(list))
-            .setRecords(view.records());
-    if (own.length() > 0 && own.entries().size() == own.length()) {
-      certificate.setOwnCutoff(own.entries().getLast().score());
-    }
-    if (question.hasWindow()) {
-      certificate.setWindow(question.getWindow()).setRecordsInWindow(view.listable());
-    }
-    if (own.length() > 0) {
-      certificate
-          .setOwnDigest(ownLists.keep(question.getRun(), own.entries()))
-          .setOwnLength(own.entries().size());
-    }
     return CertifyReply.newBuilder()
-        .setCertificate(certificate)
-        .addAllRungs(
-            Lists.transform(
-                result.rungs(),
-                rung ->
-                    rung.toBuilder()
-                        .setSettled(rung.getSettled() + rung.getOpen())
-                        .clearOpen()
-                        .build()))
+        .setCertificate(Certifier.certificate(view, question, list, own, ownLists))
+        .addAllRungs(Certifier.settled(result.rungs()))
         .build();
   }
 }

@@ -12,6 +12,7 @@ import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.EndedRuns;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
+import aloof.task.SerialQueue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ public final class BankSolver {
   private final Notary notary;
   private final Scheduler scheduler;
   private final Map<Long, BankRun> runs = new HashMap<>();
+  private final Map<Long, BankWaves> waves = new HashMap<>();
+  private final SerialQueue logging;
   private final Map<Long, Keyring> keyrings = new HashMap<>();
   private final EndedRuns ended = new EndedRuns();
 
@@ -47,6 +50,7 @@ public final class BankSolver {
     this.ownLists = ownLists;
     this.notary = notary;
     this.scheduler = scheduler;
+    logging = new SerialQueue(scheduler);
   }
 
   /**
@@ -56,12 +60,20 @@ public final class BankSolver {
   public BankReply handle(BankRequest request, int banks, Duration allowed) {
     Question question = request.getQuestion();
     return keyring(question.getRun())
-        .handle(request, (opened, key) -> run(question, banks, allowed).handle(opened, key));
+        .handle(
+            request,
+            (opened, key) ->
+                request.getWaves()
+                    ? waves(question).handle(opened, key)
+                    : run(question, banks, allowed).handle(opened, key));
   }
 
   /** The values that this bank has sealed in its reply to a request. */
   public Points sealedValues(BankRequest request, BankReply reply) {
-    List<Sealed> batches = reply.getDisclose().getSealedList();
+    List<Sealed> batches =
+        reply.getAdvance().hasBatch()
+            ? List.of(reply.getAdvance().getBatch().getSealed())
+            : reply.getDisclose().getSealedList();
     return Codec.points(
         batches.isEmpty()
             ? List.of()
@@ -97,6 +109,32 @@ public final class BankSolver {
     return run;
   }
 
+  /** An earlier term's gateway may have missed what another has logged since. */
+  private BankWaves waves(Question question) {
+    long term = machines.term();
+    BankWaves run;
+    synchronized (this) {
+      run = waves.get(question.getRun());
+    }
+    if (run != null && run.term >= term) {
+      return run;
+    }
+    var fresh = new BankWaves(question, view(question), term, log, ownLists, logging);
+    synchronized (this) {
+      ended.check(question.getRun());
+      return waves.merge(
+          question.getRun(),
+          fresh,
+          (old, _) -> {
+            if (old.term >= term) {
+              return old;
+            }
+            old.abandon();
+            return fresh;
+          });
+    }
+  }
+
   BankView view(Question question) {
     return BankView.of(
         bank,
@@ -122,10 +160,15 @@ public final class BankSolver {
   /** Drops all that is held for a run that has ended, other banks' candidates included. */
   public void forget(long run) {
     BankRun dropped;
+    BankWaves inWaves;
     synchronized (this) {
       ended.add(run);
       keyrings.remove(run);
       dropped = runs.remove(run);
+      inWaves = waves.remove(run);
+    }
+    if (inWaves != null) {
+      inWaves.close();
     }
     if (dropped != null) {
       dropped.close();

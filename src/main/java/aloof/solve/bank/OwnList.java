@@ -48,4 +48,9 @@ record OwnList(int length, List<Entry> entries) {
             : last.compareTo(Entry.from(shared)) > 0;
     return behind ? last.toMessage() : shared;
   }
+
+  /** Whether a record with this bound can't enter it. */
+  boolean excludes(Entry bound) {
+    return entries.size() == length && (length == 0 || bound.compareTo(entries.getLast()) > 0);
+  }
 }

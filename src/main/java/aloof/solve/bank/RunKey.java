@@ -1,14 +1,16 @@
 package aloof.solve.bank;
 
-import aloof.model.Limits;
 import aloof.proto.Invariant;
 import aloof.proto.News;
 import aloof.proto.Points;
 import aloof.proto.Sealed;
+import aloof.proto.Trail;
+import aloof.rpc.Network;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,9 +30,8 @@ record RunKey(long run, Seal seal, LongSupplier random) {
   /** A deflated length would tell the coordinator how many of a lone candidate's values are 0. */
   private static final int PADDED_TO = 64;
 
-  /** A batch's values at their widest, with their framing. */
-  private static final int MOST_BYTES =
-      Double.BYTES * (Codec.SEALED_TOGETHER * Limits.MAX_FEATURES + 1);
+  /** No batch's values take more than a message. */
+  private static final int MOST_BYTES = Network.MAX_MESSAGE_BYTES;
 
   List<Sealed> close(List<double[]> points) {
     return Lists.partition(points, Codec.SEALED_TOGETHER).stream().map(this::batch).toList();
@@ -39,12 +40,28 @@ record RunKey(long run, Seal seal, LongSupplier random) {
   private Sealed batch(List<double[]> points) {
     ByteBuffer prints = ByteBuffer.allocate(Long.BYTES * points.size());
     points.forEach(point -> prints.putLong(CandidateLog.print(point)));
+    return closeWhole(points).toBuilder()
+        .setPrints(seal.close(prints.array(), context("prints", points.size()), random))
+        .build();
+  }
+
+  Sealed closeWhole(List<double[]> points) {
     byte[] values = deflated(Codec.points(points));
     return Sealed.newBuilder()
         .setCount(points.size())
         .setValues(seal.close(values, context("values", points.size()), random))
-        .setPrints(seal.close(prints.array(), context("prints", points.size()), random))
         .build();
+  }
+
+  Trail closeTrail(int length, long digest) {
+    return Trail.newBuilder()
+        .setLength(length)
+        .setDigest(seal.close(Longs.toByteArray(digest), context("trail", length), random))
+        .build();
+  }
+
+  long open(Trail trail) {
+    return Longs.fromByteArray(seal.open(trail.getDigest(), context("trail", trail.getLength())));
   }
 
   /** Flags and small counts shrink, so a card payment takes about 100 bytes in place of 160. */
@@ -66,7 +83,7 @@ record RunKey(long run, Seal seal, LongSupplier random) {
     return batches.stream().flatMap(batch -> values(batch).stream()).toList();
   }
 
-  private List<double[]> values(Sealed batch) {
+  List<double[]> values(Sealed batch) {
     byte[] values = seal.open(batch.getValues(), context("values", batch.getCount()));
     try (var in = new InflaterInputStream(new ByteArrayInputStream(values))) {
       return Codec.points(Points.parseFrom(in.readNBytes(MOST_BYTES)), batch.getCount());

@@ -53,7 +53,22 @@ final class RunTokens {
     if (place < 0) {
       throw new Unavailable("This member's copy of the disclosure log is behind.");
     }
+    return token(place);
+  }
+
+  static ByteString token(int place) {
     return ByteString.copyFrom(Ints.toByteArray(place));
+  }
+
+  /**
+   * Why a run ends after a {@link Lost}. To begin again would log other records in the lost ones'
+   * places, and hide the loss from the limits, which count a run's lost entries by the ledger's
+   * tally.
+   */
+  static String lost(String bank) {
+    return bank
+        + " has lost its log of some records that left in this run, as when it is"
+        + " restored or its folders are put back. Start a new run.";
   }
 
   static int place(ByteString token) {

@@ -20,6 +20,14 @@ import java.util.function.Supplier;
  */
 public final class RunGroup {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
+
+  /**
+   * The system property by which a coordinator solves the ladder's runs in waves, side by side.
+   * That takes fewer rounds and bytes. It is off until the waves forecast a hopeless run, and let
+   * as few records out on all data: journal/waves.md.
+   */
+  public static final String WAVES = "aloof.waves";
+
   private static final Duration RETRY = Duration.ofMillis(200);
 
   /** One that can go on tomorrow gives way to one that can't, and a longer list to a shorter. */
@@ -57,15 +65,18 @@ public final class RunGroup {
   }
 
   private Outcome solve(Member member, CompletableFuture<?> turn) {
+    boolean waves =
+        Boolean.getBoolean(WAVES) && member.question.getMethod() == Question.Method.LADDER;
     while (!member.keeper.stopped()) {
-      if (!turn.isDone()) {
+      if (!waves && !turn.isDone()) {
         scheduler.await(turn, RETRY);
         continue;
       }
       try {
-        return new RunSolver(
-                member.question, member.banks, member.keeper, planners.get(), scheduler)
-            .solve();
+        return waves
+            ? new Hub(member.question, member.banks, member.keeper, turn, scheduler).solve()
+            : new RunSolver(member.question, member.banks, member.keeper, planners.get(), scheduler)
+                .solve();
       } catch (Unavailable e) {
         LOG.log(
             System.Logger.Level.INFO,

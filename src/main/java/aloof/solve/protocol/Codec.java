@@ -34,6 +34,9 @@ public final class Codec {
   /** Whether a bank can answer only with the run's key. */
   public static boolean needsKey(BankRequestOrBuilder request) {
     return request.hasDisclose()
+        || request.hasAdvance()
+        || request.hasInquire()
+        || request.getBegin().hasTrail()
         || request.getNews().getSealedCount() > 0
         || request.getMeasure().getSealedCount() > 0;
   }
@@ -159,11 +162,21 @@ public final class Codec {
   public static List<double[]> merge(List<ShardReply> replies, int queries, SearchKind kind) {
     double[][] lists = new double[queries][];
     Arrays.fill(lists, Squares.NONE);
-    for (ShardReply reply : replies) {
-      List<double[]> found = lists(reply.getDistances(), queries, kind.getCells() == 0);
-      Arrays.setAll(lists, q -> Squares.merge(lists[q], found.get(q), kind.getNeighbors()));
-    }
+    mergeInto(
+        lists,
+        Lists.transform(replies, ShardReply::getDistances),
+        kind.getNeighbors(),
+        kind.getCells() == 0);
     return Arrays.asList(lists);
+  }
+
+  /** The same, onto lists that are about yet other records. */
+  public static void mergeInto(
+      double[][] lists, List<Distances> answers, int k, boolean exhaustive) {
+    for (Distances answer : answers) {
+      List<double[]> found = lists(answer, lists.length, exhaustive);
+      Arrays.setAll(lists, q -> Squares.merge(lists[q], found.get(q), k));
+    }
   }
 
   /** Places in a log mostly follow each other, so their differences take a byte each. */

@@ -23,8 +23,13 @@ public interface Nodes {
 
   /** Waits for all the replies, but not past the first failure. */
   static List<ShardReply> replies(List<CompletableFuture<ShardReply>> calls, Scheduler scheduler) {
+    scheduler.join(allOrFirstFailure(calls));
+    return calls.stream().map(call -> reply(call, scheduler)).toList();
+  }
+
+  static <T> CompletableFuture<Void> allOrFirstFailure(List<CompletableFuture<T>> calls) {
     var all = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
-    for (CompletableFuture<ShardReply> call : calls) {
+    for (CompletableFuture<T> call : calls) {
       var _ =
           call.whenComplete(
               (_, failure) -> {
@@ -33,7 +38,6 @@ public interface Nodes {
                 }
               });
     }
-    scheduler.join(all);
-    return calls.stream().map(call -> reply(call, scheduler)).toList();
+    return all;
   }
 }

@@ -169,7 +169,7 @@ final class LadderShard implements Climber.Plan {
     for (long item : climber.climb(cutoff.score(), floor, beam)) {
       double bound = Ranked.bound(item);
       int[] refs = listable.refs(Ranked.number(item));
-      List<Integer> open = refs.length <= top ? Ints.asList(refs) : firstOfEquals(refs);
+      List<Integer> open = firstOfEquals(refs, top, index, listable);
       open.forEach(
           ref -> taken.add(new Handed(ref, Math.min(bound, proofs.covers().asCenter(ref)))));
       settledById += refs.length - open.size();
@@ -181,7 +181,10 @@ final class LadderShard implements Climber.Plan {
    * Equal records have equal scores, so all but the {@code top} smallest ids have that many ahead
    * of them. But one that is no neighbor has one more of them near it.
    */
-  private List<Integer> firstOfEquals(int[] refs) {
+  static List<Integer> firstOfEquals(int[] refs, int top, Index index, Selection listable) {
+    if (refs.length <= top) {
+      return Ints.asList(refs);
+    }
     return Arrays.stream(refs)
         .mapToObj(ref -> Map.entry(index.id(ref), ref))
         .collect(

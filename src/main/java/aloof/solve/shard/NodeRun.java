@@ -56,6 +56,7 @@ final class NodeRun {
   private final NodeSolver.Parts parts;
   private final Schema schema;
   private final Nodes nodes;
+  private final Spread spread;
   private final Planner planner;
   private final Heap heap;
   private final Marks marks;
@@ -79,6 +80,7 @@ final class NodeRun {
     this.parts = parts;
     this.schema = schema;
     this.nodes = nodes;
+    spread = new Spread(nodes, scheduler);
     planner = parts.planners().get();
     this.scheduler = scheduler;
   }
@@ -107,6 +109,10 @@ final class NodeRun {
     if (request.hasRelay()) {
       return relay(request);
     }
+    if (request.getSpanCount() > 0) {
+      return spread.gather(
+          request.toBuilder().clearSpan().build(), request.getSpanList(), 0, this::handle);
+    }
     if (request.getQuestion().getMethod() == Question.Method.AUDIT) {
       return marks.during(
           request.getQuestion().getRun(),
@@ -118,7 +124,22 @@ final class NodeRun {
                   schema,
                   scheduler));
     }
-    return onShard(request, request.getPartitionsList(), shard -> shard.handle(request));
+    return onShard(
+        request,
+        request.getPartitionsList(),
+        shard -> request.hasLift() ? shard.lift(request, prober(request)) : shard.handle(request));
+  }
+
+  /**
+   * A stand-in probes only itself of its section, since the gateway may not know the others yet.
+   */
+  private HomeBounds.Prober prober(ShardRequest lift) {
+    return (search, span, from) -> {
+      ShardRequest.Builder step = lift.toBuilder().setSearch(search);
+      return from == 0
+          ? handle(step.build())
+          : spread.gather(step.clearPartitions().build(), span, from, this::handle);
+    };
   }
 
   private ShardReply onShard(

@@ -19,6 +19,7 @@ import aloof.proto.Question;
 import aloof.proto.RegionReport;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardClimb;
+import aloof.proto.ShardLift;
 import aloof.proto.ShardPull;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -72,6 +73,7 @@ public final class ShardRun {
   private final Cutoff cutoff = new Cutoff();
   private volatile boolean failed;
   private volatile @Nullable LadderShard ladder;
+  private volatile @Nullable HomeBounds home;
   private @Nullable ClassicShard classic;
 
   ShardRun(
@@ -116,7 +118,13 @@ public final class ShardRun {
 
   long ladderBytes() {
     LadderShard current = ladder;
-    return current == null ? 0 : current.bytes();
+    HomeBounds bounds = home;
+    return (current == null ? 0 : current.bytes()) + (bounds == null ? 0 : bounds.bytes());
+  }
+
+  ShardReply lift(ShardRequest request, HomeBounds.Prober prober) {
+    cutoff.raise(request.getCutoff());
+    return counted(inTurn(() -> lift(request.getLift(), prober)));
   }
 
   ShardReply handle(ShardRequest request) {
@@ -124,6 +132,11 @@ public final class ShardRun {
     ShardReply.Builder reply =
         switch (request.getStepCase()) {
           case CLIMB -> climb(request.getClimb());
+
+          case VOUCH ->
+              unlessFailed(
+                  () -> ShardReply.newBuilder().setVouchers(proofs.vouch(request.getVouch())));
+          case CONFIRM -> unlessFailed(() -> confirm(request.getConfirm()));
           case PULL -> pull(request.getPull());
           case PEEK ->
               inTurn(
@@ -140,8 +153,12 @@ public final class ShardRun {
                           request.getRecall(), listable, Codec.batchLimit(schema.size(), 0)));
           case FETCH ->
               unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
-          case FORGET, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
+          case FORGET, LIFT, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
         };
+    return counted(reply);
+  }
+
+  private ShardReply counted(ShardReply.Builder reply) {
     return reply
         .setRecords(index.records())
         .setListable(listable.records())
@@ -174,7 +191,7 @@ public final class ShardRun {
     LadderShard current = ladder;
     for (Adoption adoption : order.getAdoptionsList()) {
       int ref =
-          current != null && current.section == adoption.getSection()
+          home != null || (current != null && current.section == adoption.getSection())
               ? index.stored().find(new RecordId(adoption.getId()))
               : -1;
       if (ref >= 0) {
@@ -199,6 +216,21 @@ public final class ShardRun {
       failed = true;
       throw e;
     }
+  }
+
+  private ShardReply.Builder lift(ShardLift order, HomeBounds.Prober prober) {
+    HomeBounds bounds = home;
+    if (bounds == null) {
+      bounds = new HomeBounds(question, index, listable, proofs, cutoff, gate, scheduler);
+      home = bounds;
+    }
+    boolean checked = proofs.isChecked();
+    if (checked) {
+      bounds.lift(order, prober);
+    }
+    ShardReply.Builder reply = bounds.report(order);
+    reply.getLiftedBuilder().setUnchecked(!checked);
+    return reply.mergeFrom(tallies().build());
   }
 
   private ShardReply.Builder climb(ShardClimb order) {
@@ -312,6 +344,7 @@ public final class ShardRun {
   /** A reply with what its rungs have settled, and their times. */
   ShardReply.Builder tallies() {
     LadderShard current = ladder;
+    HomeBounds bounds = home;
     return ShardReply.newBuilder()
         .setReport(RegionReport.newBuilder().setFrontier(-1).setHighest(-1))
         .setIndexNanos(opening.nanos())
@@ -319,6 +352,7 @@ public final class ShardRun {
             new Tallies()
                 .add("index", 0, 0, opening.cpuNanos())
                 .addAll(current == null ? List.of() : current.tallies())
+                .addAll(bounds == null ? List.of() : bounds.tallies())
                 .addAll(searches.times.list())
                 .list());
   }

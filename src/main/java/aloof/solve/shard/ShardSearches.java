@@ -134,7 +134,8 @@ final class ShardSearches {
         find(search, kind, queries, kind.getMembers() && !kind.getOwn() ? WITNESSES * k : k);
     // Few of the records that get a first probe at home ever need a proof.
     boolean kept =
-        (!kind.getOwn() || kind.getCells() == 0 || kind.getMeasured())
+        !kind.getFresh()
+            && (!kind.getOwn() || kind.getCells() == 0 || kind.getMeasured())
             && (kind.getMembers() || proofs.servesAgain());
     List<Answer> answers = new ArrayList<>();
     for (int q = 0; q < queries.size(); q++) {
@@ -145,10 +146,20 @@ final class ShardSearches {
       answers.add(
           new Answer(
               Search.Neighbor.squares(near.subList(0, Math.min(k, near.size()))),
-              kind.getMembers() && kind.getOwn() ? proofs.covers().beside(near) : null,
+              seat(kind, queries.get(q), near),
               search.work() / WORK_A_MICROSECOND / queries.size()));
     }
     return answers;
+  }
+
+  private Covers.@Nullable Seat seat(
+      SearchKind kind, Search.Query query, List<Search.Neighbor> near) {
+    if (!kind.getOwn()) {
+      return null;
+    }
+    return kind.getFresh()
+        ? proofs.covers().beside(query.point(), near)
+        : kind.getMembers() ? proofs.covers().beside(near) : null;
   }
 
   private static List<List<Search.Neighbor>> find(
@@ -171,7 +182,9 @@ final class ShardSearches {
       double[] rings = Rings.of(claim);
       double square = rings.length == 0 ? -1 : rings[rings.length - 1];
       List<Search.Neighbor> known =
-          square < 0 ? List.of() : recent.around(ask.query.point(), square);
+          square < 0
+              ? List.of()
+              : kind.getFresh() ? null : recent.around(ask.query.point(), square);
       if (known != null) {
         findings.add(new ShardProofs.Finding(claim, known));
       } else {

@@ -1,0 +1,132 @@
+package aloof.solve.bank;
+
+import aloof.proto.Batch;
+import aloof.proto.Question;
+import aloof.proto.Wave;
+import aloof.solve.proof.Reuse;
+import aloof.solve.protocol.Codec;
+import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+
+/**
+ * The rungs abroad: ever more of the other banks probe for a candidate, and last all search
+ * exactly. Only those that stay open go on, sealed anew. For one thread at a time.
+ */
+final class Cascade {
+  /** The shares of the other banks' records that each rung has probed in all. */
+  private static final double[] REACHES = {1 / 32.0, 1 / 8.0, 1 / 2.0, 1};
+
+  /** For fewer candidates, the trips to the hub cost more than the probes that they could spare. */
+  private static final int FEW = 64;
+
+  /** Some candidates for one rung, or for proofs. */
+  record Parcel(List<Contender> records, Batch.Builder batch) {}
+
+  private final BankView view;
+  private final int k;
+  private final int batchLimit;
+  private final boolean lasting;
+  private final Contenders contenders;
+
+  /** This bank's rungs, from 0 on. The exact search follows the last. */
+  private final double[] reaches;
+
+  // This wave's floor, the rung that it has reached, and what is yet to go on that.
+  private double floor;
+  private int rung;
+  private final Deque<Parcel> due = new ArrayDeque<>();
+
+  Cascade(BankView view, Question question, Contenders contenders, Wave wave) {
+    lasting = Reuse.servesAgain(question);
+    this.view = view;
+    this.contenders = contenders;
+    k = view.k();
+    batchLimit = Codec.batchLimit(view.schema().size(), k);
+    double share = wave.getShare();
+    // A bank skips the rungs that would add too little to its own records.
+    reaches =
+        DoubleStream.concat(
+                DoubleStream.of(0),
+                Arrays.stream(REACHES)
+                    .filter(
+                        reach ->
+                            reach == 1
+                                || (reach * wave.getForeignSections() >= 1
+                                    && reach * (1 - share) >= (reach < 0.5 ? 2 : 1) * share)))
+            .toArray();
+  }
+
+  /** For a hub that lacks the distances so far. */
+  static void restart(Contender one) {
+    one.step = Math.min(one.step, HomeLadder.READY);
+  }
+
+  /** Begins a wave in which the candidates with verdicts under a bound wait. */
+  void begin(double least) {
+    floor = least;
+    rung = 0;
+    due.clear();
+  }
+
+  /** The wave's next batch, given the verdicts on all before it. */
+  Optional<Parcel> next() {
+    for (; due.isEmpty() && rung < reaches.length; rung++) {
+      int step = HomeLadder.READY + rung;
+      List<Contender> chosen =
+          contenders.left.stream()
+              .filter(one -> !one.exact && one.step == step && isDue(one) && !isCenter(one))
+              .collect(Collectors.toCollection(ArrayList::new));
+      if (rung + 1 == reaches.length) {
+        contenders.left.stream()
+            .filter(one -> !one.exact && one.step <= step && isCenter(one))
+            .forEach(chosen::add);
+      }
+      chosen.sort(Comparator.comparingInt(one -> one.token));
+      Lists.partition(chosen, batchLimit).forEach(part -> due.add(parcel(part, chosen.size())));
+    }
+    return Optional.ofNullable(due.poll());
+  }
+
+  private Parcel parcel(List<Contender> records, int together) {
+    boolean exact = rung + 1 == reaches.length;
+    int next = exact || together >= FEW ? rung + 1 : reaches.length - 1;
+    records.forEach(one -> one.step = HomeLadder.READY + next);
+    var batch = Batch.newBuilder().setPurpose(exact ? Batch.Purpose.SCORE : Batch.Purpose.PROBE);
+    if (!exact) {
+      batch.setFrom(reaches[rung]).setTo(reaches[next]);
+    }
+    if (exact || rung == 0) {
+      batch.setHome(Codec.distances(Lists.transform(records, one -> one.home), exact));
+    }
+    return new Parcel(records, batch);
+  }
+
+  private boolean isCenter(Contender one) {
+    return one.isCenter(k, view.cutoff().score()) && view.neighborhood().passesVerdictsOn();
+  }
+
+  /**
+   * A proof rounds its distances up and loses witnesses, so one that is to last must start this
+   * low.
+   */
+  static double deep(double cutoff) {
+    return 0.97 * cutoff;
+  }
+
+  private boolean isDue(Contender one) {
+    if (!one.judged) {
+      return true;
+    }
+    return lasting
+        ? one.bound >= deep(Math.max(floor, view.cutoff().score()))
+        : one.bound >= floor && !contenders.isSettled(one);
+  }
+}

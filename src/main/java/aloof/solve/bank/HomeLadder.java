@@ -1,0 +1,216 @@
+package aloof.solve.bank;
+
+import aloof.index.search.Climber;
+import aloof.model.RecordId;
+import aloof.model.Score;
+import aloof.model.Squares;
+import aloof.proto.Adoption;
+import aloof.proto.Adoptions;
+import aloof.proto.Invariant;
+import aloof.proto.ShardRequest;
+import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Rung;
+import aloof.solve.shard.HomeBounds;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The rungs between the shards and the bank's edge: probes of 64 sections and of all, and an exact
+ * search. It readies the records with the highest scores at home, and no more than a wave wants.
+ * For one thread at a time.
+ */
+final class HomeLadder {
+  // The rungs. A record that has had them all is ready to leave.
+  private static final int MANY_SECTIONS = 0;
+  static final int WHOLE_BANK = 1;
+  private static final int EXACT = 2;
+  static final int READY = 3;
+
+  private static final int MANY = 4 * HomeBounds.NEAR_SECTIONS;
+
+  // Cells for the whole bank, and for each node. The nearest of many nodes beat the many of one.
+  private static final int CELLS = 128;
+  private static final int LEAST_CELLS = 5;
+  private static final int MOST_CELLS = 24;
+
+  /** Each pass over the rungs that falls short is followed by one this many times as wide. */
+  private static final int WIDENING = 4;
+
+  /** A pass for fewer records on a shard costs nearly as much. */
+  private static final int LEAST_BEAM = 64;
+
+  private static final int MOST_BEAM = 1 << 17;
+
+  /**
+   * Enough are ready once their last has this share of the highest bound further down. Such bounds
+   * still shrink, and where all are alike a strict order would take every record up every rung.
+   */
+  private static final double NEARLY = 0.8;
+
+  private final BankView view;
+  private final int k;
+  private final Ring ring;
+  private final Inflow inflow;
+  private final Contenders contenders;
+  private final Centers centers;
+  private final Published published;
+
+  HomeLadder(
+      BankView view,
+      Ring ring,
+      Inflow inflow,
+      Contenders contenders,
+      Centers centers,
+      Published published) {
+    this.published = published;
+    this.view = view;
+    this.ring = ring;
+    this.inflow = inflow;
+    this.contenders = contenders;
+    this.centers = centers;
+    k = view.k();
+  }
+
+  /** A bank skips the probes that would add too few sections to those that its shards have had. */
+  static int firstStep(int sections) {
+    return sections >= 2 * MANY
+        ? MANY_SECTIONS
+        : sections > HomeBounds.NEAR_SECTIONS ? WHOLE_BANK : EXACT;
+  }
+
+  /** The best so many that are ready and over the floor, or all if there are fewer. */
+  List<Contender> ready(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
+    // The floor rises with the records that turn up, so no pass goes far beyond those so far.
+    double width =
+        (double) Math.min(wanted, Math.max(LEAST_BEAM, (long) WIDENING * contenders.left.size()));
+    width = contenders.left.isEmpty() ? wanted : width;
+    while (true) {
+      centers.meet(contenders.open().toList());
+      published.meet(contenders.open().filter(Contender::isReady).toList());
+      double least = Math.max(floor.getAsDouble(), view.cutoff().score());
+      List<Contender> best =
+          contenders.best(one -> one.isReady() && one.bound >= least && among.test(one), wanted);
+      double bar = best.size() < wanted ? least : best.getLast().bound;
+      double rest = rest();
+      // Only all of a wide tie shows which have the smallest ids.
+      boolean ordered =
+          best.size() == wanted && (wanted == 1 || best.get(best.size() / 2 - 1).bound > bar);
+      if (rest < bar || (ordered && bar >= NEARLY * rest) || inflow.isUnchecked()) {
+        return best;
+      }
+      pass(bar, width);
+      width *= WIDENING;
+    }
+  }
+
+  /** No record that isn't ready has a higher bound. */
+  double rest() {
+    return contenders
+        .open()
+        .filter(one -> one.step < READY)
+        .mapToDouble(one -> one.bound)
+        .reduce(inflow.rest(), Math::max);
+  }
+
+  /** A funnel: with a quarter of the sections asked, a rung takes twice as many. */
+  private void pass(double floor, double width) {
+    int sections = ring.size();
+    if (inflow.rest() >= floor) {
+      inflow.lift(
+          floor, (int) Math.clamp(width / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM), cells());
+    }
+    for (int rung = MANY_SECTIONS; rung < READY; rung++) {
+      int step = rung;
+      int asked =
+          step == EXACT
+              ? sections
+              : step == firstStep(sections) ? HomeBounds.NEAR_SECTIONS : Math.min(sections, MANY);
+      centers.meet(contenders.open().filter(one -> one.step == step).toList());
+      climb(
+          step,
+          contenders.best(
+              one -> one.step == step && one.bound >= floor,
+              (long) Math.max(LEAST_BEAM, 1.5 * width * Math.sqrt((double) sections / asked))));
+    }
+  }
+
+  /** Takes some records up all the rungs, whatever their bounds. */
+  void finish(List<Contender> records) {
+    for (int rung = MANY_SECTIONS; rung < READY; rung++) {
+      int step = rung;
+      climb(step, records.stream().filter(one -> one.step == step).toList());
+    }
+  }
+
+  private int cells() {
+    return Math.clamp(CELLS / ring.size(), LEAST_CELLS, MOST_CELLS) * Climber.breadth(k);
+  }
+
+  private void climb(int step, List<Contender> records) {
+    if (records.isEmpty()) {
+      return;
+    }
+    if (step == EXACT) {
+      search(records);
+    } else {
+      probe(records, step == MANY_SECTIONS ? MANY : ring.size());
+    }
+    records.forEach(one -> one.step = step + 1);
+  }
+
+  /** Each probe stands alone, so no record counts twice whichever sections came before. */
+  private void probe(List<Contender> records, int sections) {
+    Ring.Found found =
+        ring.probe(
+            Lists.transform(records, Contender::query),
+            view.search().probing(cells()).setOwn(true),
+            ring.anywhere(),
+            sections);
+    double[][] nearest = new double[records.size()][];
+    for (int r = 0; r < records.size(); r++) {
+      Contender one = records.get(r);
+      // The radius bounds the distances that the probe has missed.
+      double[] known = new double[k + 1];
+      Arrays.fill(known, one.square);
+      double[] list = Squares.least(known, found.lists().get(r));
+      one.square = list[k];
+      nearest[r] = Squares.withoutSelf(list);
+      one.lower(Score.of(nearest[r], k), Rung.BANK);
+      one.lower(Score.of(Squares.merge(nearest[r], one.cited, k), k), Rung.PROOF);
+    }
+    var seated = Adoptions.newBuilder();
+    for (Adoption offer : found.seats()) {
+      Contender one = records.get(offer.getQuery());
+      double bound = Codec.seat(offer).bound(k, nearest[offer.getQuery()]);
+      if (bound < one.bound) {
+        one.lower(bound, Rung.PROOF);
+        seated.addAdoptions(offer.toBuilder().setId(one.id.bytes()));
+      }
+    }
+    if (seated.getAdoptionsCount() > 0) {
+      var _ = ring.everywhere(ShardRequest.newBuilder().setAdopt(seated));
+    }
+  }
+
+  private void search(List<Contender> records) {
+    List<double[]> lists = ring.exact(Lists.transform(records, Contender::query));
+    Predicate<RecordId> findsItself = view.neighborsAmong(Lists.transform(records, one -> one.id));
+    for (int r = 0; r < records.size(); r++) {
+      Contender one = records.get(r);
+      double[] list = lists.get(r);
+      BrokenInvariant.check(
+          list.length > k || one.square == Double.POSITIVE_INFINITY, Invariant.SCORE_OVER_BOUND);
+      one.home =
+          Squares.within(
+              findsItself.test(one.id) ? Squares.withoutSelf(list) : list,
+              Double.POSITIVE_INFINITY,
+              k);
+      one.lower(Score.of(one.home, k), Rung.EXACT);
+      one.lower(Score.of(one.neighbors(k), k), Rung.PROOF);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package aloof.solve.bank;
+
+import aloof.proto.Invariant;
+import aloof.proto.Lifted;
+import aloof.proto.Section;
+import aloof.proto.ShardLift;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.Codec;
+import aloof.solve.shard.HomeBounds;
+import com.google.common.primitives.Doubles;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Has the shards climb, and reads what they hand over. A record is at any time under its section's
+ * {@code rest}, settled, or among the {@link Contenders}. For one thread at a time.
+ */
+final class Inflow {
+  private final Ring ring;
+  private final Contenders contenders;
+
+  /** By section: how many records have come from each incarnation of its shards. */
+  private final List<Map<Long, Integer>> had;
+
+  /** By section: no record that hasn't come and isn't settled has a higher bound. */
+  private final double[] rests;
+
+  private final BitSet unchecked = new BitSet();
+
+  Inflow(Ring ring, Contenders contenders) {
+    this.ring = ring;
+    this.contenders = contenders;
+    had = Stream.<Map<Long, Integer>>generate(TreeMap::new).limit(ring.size()).toList();
+    rests = new double[ring.size()];
+    Arrays.fill(rests, Double.POSITIVE_INFINITY);
+  }
+
+  /** Asks every section how it stands. At first that has the nodes open their indexes. */
+  void refresh() {
+    ask(_ -> true, _ -> ShardLift.newBuilder());
+  }
+
+  /** Whether a shard waited for a check of its proofs when it was last asked. */
+  boolean isUnchecked() {
+    return !unchecked.isEmpty();
+  }
+
+  /** For when the shards have heard which proofs hold. One that hasn't says so at the next lift. */
+  void checked() {
+    unchecked.clear();
+  }
+
+  double rest() {
+    return Doubles.max(rests);
+  }
+
+  /** Has each shard with bounds at or over the floor take about {@code beam} more records on. */
+  void lift(double floor, int beam, int cells) {
+    List<List<Section>> near =
+        IntStream.range(0, ring.size())
+            .mapToObj(section -> ring.span(section, HomeBounds.NEAR_SECTIONS))
+            .toList();
+    ask(
+        section -> rests[section] >= floor,
+        section ->
+            ShardLift.newBuilder()
+                .setFloor(floor)
+                .setBeam(beam)
+                .setCells(cells)
+                .addAllNear(near.get(section)));
+  }
+
+  private void ask(IntPredicate chosen, IntFunction<ShardLift.Builder> order) {
+    BitSet behind = new BitSet();
+    List<List<ShardReply>> all =
+        ring.ask(
+            chosen,
+            section ->
+                ShardRequest.newBuilder()
+                    .setLift(order.apply(section).putAllHad(had.get(section))));
+    for (int section = 0; section < all.size(); section++) {
+      if (!all.get(section).isEmpty()) {
+        behind.set(section, !take(section, all.get(section)));
+      }
+    }
+    if (!behind.isEmpty()) {
+      ask(behind::get, _ -> ShardLift.newBuilder());
+    }
+  }
+
+  /** Says whether the replies, which cover the section, have brought all that was handed over. */
+  private boolean take(int section, List<ShardReply> replies) {
+    boolean whole = true;
+    double rest = -1;
+    for (ShardReply reply : replies) {
+      Lifted lifted = reply.getLifted();
+      BrokenInvariant.check(
+          lifted.getFrom() == had.get(section).getOrDefault(lifted.getIncarnation(), 0),
+          Invariant.RECORD_LOST);
+      List<Bounded> records = Bounded.from(reply.getItems());
+      List<double[]> cited = Codec.lists(reply.getDistances(), records.size(), false);
+      for (int r = 0; r < records.size(); r++) {
+        contenders.arrive(
+            records.get(r), lifted.getSquares(r), cited.get(r), HomeLadder.firstStep(ring.size()));
+      }
+      had.get(section).put(lifted.getIncarnation(), lifted.getFrom() + records.size());
+      whole &= lifted.getFrom() + records.size() == lifted.getHanded();
+      rest = Math.max(rest, lifted.getRest());
+    }
+    rests[section] = whole ? rest : Double.POSITIVE_INFINITY;
+    unchecked.set(section, replies.stream().anyMatch(reply -> reply.getLifted().getUnchecked()));
+    return whole;
+  }
+}

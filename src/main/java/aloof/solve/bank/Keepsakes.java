@@ -1,0 +1,245 @@
+package aloof.solve.bank;
+
+import aloof.index.search.Covers;
+import aloof.index.search.Search;
+import aloof.kernel.FilteredPoints;
+import aloof.model.Squares;
+import aloof.proto.Adoptions;
+import aloof.proto.Batch;
+import aloof.proto.Citation;
+import aloof.proto.Claim;
+import aloof.proto.Hint;
+import aloof.proto.Question;
+import aloof.proto.ShardRequest;
+import aloof.solve.proof.Reuse;
+import aloof.solve.proof.Rings;
+import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Rung;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What a wave leaves behind. For later waves, it shows all banks the candidates that can settle
+ * others. For later runs, it has the nodes keep proofs for the records that were dear to settle,
+ * and hints for those with scores. A bank that misses any only works more. For one thread at a
+ * time.
+ */
+final class Keepsakes {
+  /** A candidate is worth showing if so many of its neighbors at home were open too. */
+  private static final int COMPANY = 2;
+
+  private final BankView view;
+  private final Question question;
+  private final int k;
+  private final int batchLimit;
+  private final Ring ring;
+  private final Contenders contenders;
+  private final Published published;
+
+  // By token.
+  private final BitSet claimed = new BitSet();
+  private final BitSet shown = new BitSet();
+  private final BitSet hinted = new BitSet();
+
+  /** Those that are to be shown. */
+  private final List<Contender> accompanied = new ArrayList<>();
+
+  // What the bank's own nodes are yet to get.
+  private final List<Search.Query> queries = new ArrayList<>();
+  private final List<Claim> claims = new ArrayList<>();
+  private final List<Contender> citing = new ArrayList<>();
+
+  /** That of the last proof that no other site hears of. */
+  private long handle;
+
+  Keepsakes(
+      BankView view, Question question, Ring ring, Contenders contenders, Published published) {
+    this.view = view;
+    this.question = question;
+    this.ring = ring;
+    this.contenders = contenders;
+    this.published = published;
+    k = view.k();
+    batchLimit = Codec.batchLimit(view.schema().size(), k);
+    handle = -(view.scheduler().randomLong() >>> 3);
+  }
+
+  /** For a hub that knows none of the candidates. */
+  void restart() {
+    shown.clear();
+    accompanied.clear();
+  }
+
+  /** For records that never left. Only those that took an exact search get a proof. */
+  void settledAtHome(List<Contender> records) {
+    double cutoff = view.cutoff().score();
+    for (Contender one : Reuse.servesAgain(question) ? records : List.<Contender>of()) {
+      if (one.seen > 0 && (one.by == Rung.FOREIGN || one.by == Rung.TRIANGLE)) {
+        citing.add(one);
+      }
+      // Others' runs may go down to any floor, and nothing limits what they would keep.
+      if (one.by == Rung.EXACT && !question.getAside()) {
+        Rings rings = Rings.around(one.home, 0, cutoff, false);
+        if (rings.bound() <= cutoff) {
+          add(one, Claim.newBuilder().setHandle(--handle).addAllRingSteps(rings.pack()));
+        }
+      }
+    }
+  }
+
+  private void add(Contender one, Claim.Builder claim) {
+    queries.add(new Search.Query(one.point, 0));
+    claims.add(claim.setId(one.id.bytes()).build());
+  }
+
+  /** The next candidates whose proofs the hub is to draw up, which alone has their distances. */
+  Optional<Cascade.Parcel> next() {
+    double cutoff = view.cutoff().score();
+    return parcel(Batch.Purpose.COVER, unclaimed(one -> one.exact && one.isCenter(k, cutoff)))
+        .or(() -> parcel(Batch.Purpose.SHOW, unshown()))
+        .or(
+            () ->
+                parcel(
+                    Batch.Purpose.PROVE,
+                    unclaimed(
+                        one ->
+                            Reuse.servesAgain(question)
+                                && contenders.isSettled(one)
+                                && (one.exact || one.bound < Cascade.deep(cutoff)))));
+  }
+
+  private Optional<Cascade.Parcel> parcel(Batch.Purpose purpose, List<Contender> records) {
+    if (purpose == Batch.Purpose.COVER) {
+      records.forEach(one -> shown.set(one.token));
+    }
+    var batch = Batch.newBuilder().setPurpose(purpose).setGoal(view.cutoff().score());
+    return records.isEmpty() ? Optional.empty() : Optional.of(new Cascade.Parcel(records, batch));
+  }
+
+  /** All of one rung, since their witnesses lie in the same banks. */
+  private List<Contender> unclaimed(Predicate<Contender> due) {
+    List<Contender> all =
+        contenders.left.stream()
+            .filter(one -> !claimed.get(one.token) && one.isAbroad() && due.test(one))
+            .toList();
+    List<Contender> chosen =
+        all.stream().filter(one -> one.step == all.getFirst().step).limit(batchLimit).toList();
+    chosen.forEach(one -> claimed.set(one.token));
+    return chosen;
+  }
+
+  private List<Contender> unshown() {
+    List<Contender> fresh =
+        contenders.left.stream().filter(one -> one.isAbroad() && !shown.get(one.token)).toList();
+    fresh.forEach(one -> shown.set(one.token));
+    if (!fresh.isEmpty() && view.neighborhood().passesVerdictsOn()) {
+      accompanied.addAll(withCompany(fresh));
+    }
+    List<Contender> first = accompanied.subList(0, Math.min(batchLimit, accompanied.size()));
+    List<Contender> chosen = List.copyOf(first);
+    first.clear();
+    return chosen;
+  }
+
+  /**
+   * Around these, the other banks are likely to have open records too. Few of a day's candidates
+   * have any, since nearly all their neighbors are from other days.
+   */
+  private List<Contender> withCompany(List<Contender> candidates) {
+    FilteredPoints points = new FilteredPoints();
+    Stream.concat(contenders.left.stream(), contenders.open().filter(Contender::isReady))
+        .limit(CandidateLog.window(view.schema().size()))
+        .forEach(one -> points.add(one.point));
+    List<Company> all = candidates.stream().map(one -> new Company(one, k)).toList();
+    points.within(all, 0, points.size());
+    return all.stream().filter(Company::isEnough).map(company -> company.one).toList();
+  }
+
+  private static final class Company implements FilteredPoints.Query {
+    final Contender one;
+    private final double radius;
+
+    /** With itself. */
+    private int count;
+
+    Company(Contender one, int k) {
+      this.one = one;
+      radius = Squares.radius(one.home, k);
+    }
+
+    boolean isEnough() {
+      return count > COMPANY;
+    }
+
+    @Override
+    public double[] point() {
+      return one.point;
+    }
+
+    @Override
+    public double limit() {
+      return isEnough() ? 0 : radius;
+    }
+
+    @Override
+    public void visit(int place, double square) {
+      count++;
+    }
+  }
+
+  /** Takes one of the hub's claims. */
+  void take(Contender one, Claim claim) {
+    if (claim.getHandle() == 0 || (claim.getPassing() && claim.getRingStepsCount() == 0)) {
+      return;
+    }
+    Claim.Builder own = claim.toBuilder();
+    if (keepsHints() && one.exact && claim.getRingStepsCount() > 0) {
+      // Only one of some equal records can settle the ties around them, so that must come again.
+      // One that ties the cut-off needn't, once a proof settles it.
+      own.getHintBuilder()
+          .setGroup(claim.getTwins())
+          .setWorth(
+              claim.getTwins()
+                  ? Covers.up(2 * k * one.reach(k))
+                  : Math.nextDown((float) one.bound));
+      hinted.set(one.token);
+    }
+    add(one, own);
+  }
+
+  /** Without some banks, scores are higher than the next run's. */
+  private boolean keepsHints() {
+    return Reuse.servesAgain(question) && question.getWithoutCount() == 0;
+  }
+
+  /** Returns once the nodes have all that is due. */
+  void flush() {
+    for (Contender one : keepsHints() ? contenders.left : List.<Contender>of()) {
+      if (one.exact && !hinted.get(one.token)) {
+        hinted.set(one.token);
+        add(
+            one,
+            Claim.newBuilder()
+                .setPassing(true)
+                .setHint(Hint.newBuilder().setWorth(Covers.up(one.bound))));
+      }
+    }
+    ring.claim(
+        List.copyOf(queries), List.copyOf(claims), view.search().exhaustive(), 0, ring.size());
+    queries.clear();
+    claims.clear();
+    for (List<Citation> part :
+        Lists.partition(published.cite(citing), Math.ceilDiv(batchLimit, 3))) {
+      var _ =
+          ring.everywhere(
+              ShardRequest.newBuilder().setAdopt(Adoptions.newBuilder().addAllCitations(part)));
+    }
+    citing.clear();
+  }
+}

@@ -1,0 +1,259 @@
+package aloof.solve.bank;
+
+import aloof.index.search.Search;
+import aloof.model.Unavailable;
+import aloof.proto.Adoption;
+import aloof.proto.Claim;
+import aloof.proto.Distances;
+import aloof.proto.Invariant;
+import aloof.proto.SearchKind;
+import aloof.proto.Section;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Nodes;
+import aloof.solve.shard.HomeBounds;
+import aloof.solve.shard.Spread;
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A bank's sections in their fixed order, and the steps that go to many of them. The gateway sends
+ * each once, to a node that {@linkplain Spread spreads} it, and to another node each time. Only
+ * {@link Shards} chooses stand-ins, when a section is asked directly. Safe for many threads.
+ */
+final class Ring {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** A large bank's searches go in parts of this size, so that the tree's levels work at once. */
+  private static final int PART = 4096;
+
+  /** What a search has found for each query, and the best seats that it offers. */
+  record Found(List<double[]> lists, List<Adoption> seats) {}
+
+  private final BankView view;
+  private final long term;
+  private final Spread spread;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  // Guarded by this: who last answered for each section, and for how many records.
+  private final List<Section> sections;
+  private final long[] records;
+
+  Ring(BankView view, long term) {
+    this.view = view;
+    this.term = term;
+    spread = new Spread(view.machines(), view.scheduler());
+    sections = new ArrayList<>(Collections.nCopies(size(), Section.getDefaultInstance()));
+    records = new long[size()];
+  }
+
+  int size() {
+    return view.shards().count();
+  }
+
+  /** Like all that follows, it needs an answer from each section first. */
+  synchronized long layout() {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    for (Section section : sections) {
+      HomeBounds.partitions(section).forEach(hasher::putInt);
+      hasher.putInt(-1);
+    }
+    return hasher.hash().asLong();
+  }
+
+  /** So many sections from one on, around the ring. */
+  synchronized List<Section> span(int first, int count) {
+    return IntStream.range(0, Math.min(count, size()))
+        .mapToObj(i -> sections.get((first + i) % size()))
+        .toList();
+  }
+
+  /** Asks some sections directly, for as long as it takes. The others get no replies. */
+  List<List<ShardReply>> ask(IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
+    check();
+    List<List<Shards.Reply>> all = view.shards().ask(chosen, step);
+    synchronized (this) {
+      for (int number = 0; number < all.size(); number++) {
+        if (!all.get(number).isEmpty()) {
+          var section = Section.newBuilder().setNumber(number);
+          records[number] = 0;
+          for (Shards.Reply reply : all.get(number)) {
+            section
+                .addHoldersBuilder()
+                .setNode(reply.shard().node())
+                .addAllPartitions(reply.shard().partitions());
+            records[number] += reply.message().getRecords();
+          }
+          sections.set(number, section.build());
+        }
+      }
+    }
+    return Lists.transform(all, replies -> Lists.transform(replies, Shards.Reply::message));
+  }
+
+  private void check() {
+    view.scheduler().check();
+    if (view.machines().term() != term) {
+      throw new Unavailable("This member no longer leads the bank.");
+    }
+  }
+
+  /** The section whose node spreads the next step that may begin anywhere. */
+  int anywhere() {
+    // Far apart, so that each takes other nodes for the tree's forks.
+    return Math.floorMod(turn.getAndIncrement() * 83, size());
+  }
+
+  /** The merged replies of all sections, which cover each partition once. */
+  ShardReply everywhere(ShardRequest.Builder step) {
+    ShardRequest request = view.shards().header(step.clone()).build();
+    ShardReply reached = within(request, anywhere(), size());
+    Set<Integer> missed = Set.copyOf(reached.getMissedList());
+    ShardReply all = reached;
+    if (!missed.isEmpty()) {
+      List<ShardReply> replies = new ArrayList<>(List.of(reached));
+      ask(missed::contains, _ -> step.clone()).forEach(replies::addAll);
+      all = Spread.merge(request, replies);
+    }
+    synchronized (this) {
+      BrokenInvariant.check(
+          all.getRecords() == LongStream.of(records).sum(), Invariant.PARTITIONS_MISCOUNTED);
+    }
+    return all;
+  }
+
+  /** The merged replies of those of some sections that answer. It names the rest as missed. */
+  private ShardReply within(ShardRequest request, int first, int count) {
+    while (true) {
+      check();
+      Map<Boolean, List<Section>> byHealth =
+          span(first, count).stream().collect(Collectors.partitioningBy(this::isFit));
+      List<Section> fit = byHealth.getOrDefault(true, List.of());
+      CompletableFuture<ShardReply> reply = spread.send(request, fit);
+      if (isAnswered(reply, fit)) {
+        var left =
+            ShardReply.newBuilder()
+                .addAllMissed(
+                    Lists.transform(byHealth.getOrDefault(false, List.of()), Section::getNumber));
+        return Spread.merge(request, List.of(Nodes.reply(reply, view.scheduler()), left.build()));
+      }
+    }
+  }
+
+  /** False once a node has gone that the reply may be waiting for. */
+  private boolean isAnswered(CompletableFuture<ShardReply> reply, List<Section> asked) {
+    while (!view.scheduler().await(reply, POLL)) {
+      check();
+      if (!asked.stream().allMatch(this::isFit)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isFit(Section section) {
+    return section.getHoldersList().stream()
+        .map(Section.Holder::getNode)
+        .allMatch(node -> view.machines().isUp(node) && !view.machines().isSlow(node));
+  }
+
+  /** Probes so many sections from one on, as far as they answer in time. */
+  Found probe(List<Search.Query> queries, SearchKind.Builder kind, int first, int count) {
+    return search(
+        queries,
+        kind,
+        step ->
+            within(view.shards().header(step).build(), count < size() ? first : anywhere(), count));
+  }
+
+  /** Each query's nearest k + 1 squares within its radius, over all partitions. */
+  List<double[]> exact(List<Search.Query> queries) {
+    return search(queries, view.search().exhaustive(), this::everywhere).lists;
+  }
+
+  /** Has the nodes keep the witnesses of some claims, as a search of this kind finds them. */
+  void claim(
+      List<Search.Query> queries,
+      List<Claim> claims,
+      SearchKind.Builder kind,
+      int first,
+      int count) {
+    var _ =
+        inParts(
+            queries.size(),
+            (from, to) -> {
+              var step =
+                  ShardRequest.newBuilder()
+                      .setSearch(
+                          Codec.search(
+                                  queries.subList(from, to), kind.clone().setFresh(true).build())
+                              .addAllClaims(claims.subList(from, to)));
+              return within(
+                  view.shards().header(step).build(), count < size() ? first : anywhere(), count);
+            });
+  }
+
+  private Found search(
+      List<Search.Query> queries,
+      SearchKind.Builder search,
+      Function<ShardRequest.Builder, ShardReply> send) {
+    SearchKind kind = search.setFresh(true).build();
+    List<double[]> lists = new ArrayList<>();
+    List<Adoption> seats = new ArrayList<>();
+    for (ShardReply reply :
+        inParts(
+            queries.size(),
+            (from, to) ->
+                send.apply(
+                    ShardRequest.newBuilder()
+                        .setSearch(Codec.search(queries.subList(from, to), kind))))) {
+      int offset = lists.size();
+      reply
+          .getAdoptionsList()
+          .forEach(seat -> seats.add(seat.toBuilder().setQuery(offset + seat.getQuery()).build()));
+      Distances found = reply.getDistances();
+      lists.addAll(Codec.lists(found, found.getCountsCount(), kind.getCells() == 0));
+    }
+    BrokenInvariant.check(lists.size() == queries.size(), Invariant.ANSWER_MISMATCHED);
+    return new Found(lists, seats);
+  }
+
+  /** As many go at once as one message could hold. */
+  private List<ShardReply> inParts(int count, BiFunction<Integer, Integer, ShardReply> send) {
+    int limit = Codec.batchLimit(view.schema().size(), view.k());
+    int size = size() > HomeBounds.NEAR_SECTIONS ? Math.min(PART, limit) : limit;
+    if (count <= size) {
+      return count == 0 ? List.of() : List.of(send.apply(0, count));
+    }
+    List<ShardReply> replies = new ArrayList<>();
+    List<Integer> starts = IntStream.iterate(0, at -> at < count, at -> at + size).boxed().toList();
+    for (List<Integer> together : Lists.partition(starts, limit / size)) {
+      together.stream()
+          .map(
+              from ->
+                  view.scheduler()
+                      .fork("search", () -> send.apply(from, Math.min(count, from + size))))
+          .toList()
+          .forEach(reply -> replies.add(view.scheduler().join(reply)));
+    }
+    return replies;
+  }
+}

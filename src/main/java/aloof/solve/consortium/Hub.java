@@ -1,0 +1,433 @@
+package aloof.solve.consortium;
+
+import aloof.model.Entry;
+import aloof.model.Neighborhood;
+import aloof.model.RecordId;
+import aloof.model.Score;
+import aloof.proto.Advance;
+import aloof.proto.AdvanceReply;
+import aloof.proto.BankRequest;
+import aloof.proto.Begin;
+import aloof.proto.BeginReply;
+import aloof.proto.Certify;
+import aloof.proto.CertifyReply;
+import aloof.proto.EntryMessage;
+import aloof.proto.Guidance;
+import aloof.proto.Identify;
+import aloof.proto.Invariant;
+import aloof.proto.OwnScores;
+import aloof.proto.Phase;
+import aloof.proto.Progress;
+import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.proto.Vouch;
+import aloof.proto.Vouchers;
+import aloof.proto.Wave;
+import aloof.proto.WaveReport;
+import aloof.solve.consortium.RunKeeper.Precedent;
+import aloof.solve.proof.Reuse;
+import aloof.solve.proof.WitnessCounts;
+import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.RunScheduler;
+import aloof.solve.protocol.Tallies;
+import aloof.task.Scheduler;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The coordinator's side of a run in waves: the distributed solving set (Angiulli, Basta, Lodi and
+ * Sartori, IEEE TKDE 25(7), 2013), with the banks in charge. The hub relays their batches, merges
+ * the answers and keeps the shared cut-off, but chooses no record and predicts nothing.
+ *
+ * <p>A wave begins when every bank has ended the one before, and the run ends only when every bank
+ * has certified the list. It stores nothing: a successor gets the scores back from the banks.
+ */
+public final class Hub {
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** When 2% of a list of 1,000 change, its cut-off moves by about six places. This allows 20. */
+  private static final int ENTRIES_A_PLACE = 50;
+
+  /** So many waves in a row without a candidate are more than any lot's bad luck. */
+  private static final int MOST_IDLE_WAVES = 64;
+
+  private final Question question;
+  private final RunKeeper keeper;
+  private final CompletableFuture<?> earlierLists;
+  private final RunScheduler scheduler;
+  private final Calls calls;
+  private final Standings standings;
+  private final Set<Standings.Scored> admitted = new HashSet<>();
+  private final Pace pace;
+  private final Optional<Precedent> precedent;
+  private final Thrift thrift;
+  private final Progress.Builder progress = Progress.newBuilder();
+  private List<BeginReply> banks = List.of();
+  private List<Broker> brokers = List.of();
+
+  /** The number of the last {@link Wave}. */
+  private int orders;
+
+  /** How many shared proofs held as the run began. */
+  private long proofs;
+
+  /** {@code earlierLists} ends with the lists of its group that come first at a bank's limits. */
+  public Hub(
+      Question question,
+      Banks sites,
+      RunKeeper keeper,
+      CompletableFuture<?> earlierLists,
+      Scheduler scheduler) {
+    this.question = question;
+    this.keeper = keeper;
+    this.earlierLists = earlierLists;
+    this.scheduler = new RunScheduler(scheduler);
+    calls = new Calls(question, sites, keeper.clock(), this.scheduler);
+    standings = new Standings(question.getTop(), calls.names, this::identify);
+    pace = new Pace(question, calls.names.size());
+    precedent = keeper.precedent();
+    thrift = new Thrift(question, precedent.map(Precedent::question));
+  }
+
+  /** Blocks until the run ends. Throws a refusal if there are too few records. */
+  public Outcome solve() {
+    progress.setRound(keeper.round());
+    try {
+      open();
+      Outcome outcome = climb();
+      report(List.of());
+      return outcome;
+    } catch (Exchange.Stop stop) {
+      return stop.outcome;
+    } finally {
+      scheduler.end();
+    }
+  }
+
+  /** Nothing leaves before every bank has answered, since any may show that the run is hopeless. */
+  private void open() {
+    keeper.clock().enter(Phase.INDEXES);
+    banks = withAll(bank -> begin(bank, Begin.newBuilder()));
+    int k = question.getNeighbors();
+    progress.setRecords(total(BeginReply::getRecords));
+    Score.requireNeighbors(progress.getRecords(), k);
+    Neighborhood.of(question).require(total(BeginReply::getNeighborhood), k);
+    Relay relay = new Relay(calls, Codec.batchLimit(banks.getFirst().getFeatures(), k), scheduler);
+    Claims claims = new Claims(question, scheduler);
+    brokers =
+        IntStream.range(0, banks.size())
+            .mapToObj(bank -> new Broker(bank, k, banks, relay, claims, scheduler))
+            .toList();
+    keeper.save(progress.getRound());
+    if (banks.stream().anyMatch(BeginReply::getUnchecked)) {
+      proofs = checkProofs();
+    }
+  }
+
+  private BeginReply begin(int bank, Begin.Builder begin) {
+    begin.setLogged(Math.toIntExact(keeper.logged(calls.names.get(bank))));
+    return calls.ask(bank, BankRequest.newBuilder().setBegin(begin)).getBegin();
+  }
+
+  private long total(ToLongFunction<BeginReply> count) {
+    return banks.stream().mapToLong(count).sum();
+  }
+
+  /**
+   * Adds up the banks' live witnesses, page by page, and tells each which of its proofs hold.
+   * Returns their number.
+   */
+  private long checkProofs() {
+    long holding = 0;
+    long next = 0;
+    do {
+      var vouch = Vouch.newBuilder().setAfter(next).build();
+      List<Vouchers> byBank =
+          withAll(bank -> calls.ask(bank, BankRequest.newBuilder().setVouch(vouch)).getVouchers());
+      Vouchers all = WitnessCounts.sum(byBank, question.getNeighbors());
+      next = all.getMore() ? WitnessCounts.last(all) : 0;
+      var proven = new WitnessCounts.Proven(all, question.getNeighbors());
+      holding += proven.confirm(all).getHandlesCount();
+      var _ =
+          withAll(
+              bank ->
+                  calls.ask(
+                      bank,
+                      BankRequest.newBuilder()
+                          .setConfirm(proven.confirm(byBank.get(bank)).setLast(!all.getMore()))));
+    } while (next != 0);
+
+    return holding;
+  }
+
+  private Outcome climb() {
+    OptionalDouble recall = precedent.map(this::recallFloor).orElse(OptionalDouble.empty());
+    // What has left before a failover gets its verdicts first, so that it lets out nothing more.
+    if (recall.isPresent() || total(BeginReply::getLogged) > 0) {
+      keeper.clock().enter(Phase.LAST_CANDIDATES);
+      Wave.Builder first = order().setReleased(true);
+      recall.ifPresent(first::setRecall);
+      var _ = take(send(first, _ -> 0), 0);
+    }
+    for (int idle = 0; ; ) {
+      EntryMessage before = standings.cutoff();
+      long served = count(Broker::batches);
+      long candidates = count(Broker::candidates);
+      Wave.Builder wave = order();
+      List<WaveReport> reports = wave(wave);
+      boolean moved =
+          take(reports, (int) (count(Broker::candidates) - candidates))
+              || count(Broker::batches) > served;
+      // The records that the last scores have pushed off the list are yet to get their proofs.
+      boolean over =
+          reports.stream().noneMatch(WaveReport::getOpen)
+              && (before.equals(standings.cutoff()) || !Reuse.servesAgain(question));
+      Optional<Outcome> outcome = over ? certify() : atLimit(wave, reports, !moved);
+      if (outcome.isPresent()) {
+        return outcome.get();
+      }
+      idle = moved ? 0 : idle + 1;
+      BrokenInvariant.check(idle < MOST_IDLE_WAVES, Invariant.STALLED);
+    }
+  }
+
+  private Wave.Builder order() {
+    var wave =
+        Wave.newBuilder().setRecords(progress.getRecords()).setYields(!earlierLists.isDone());
+    return pace.guide(thrift.guide(wave), question.getTop() - standings.size());
+  }
+
+  /** The banks first count the records that they have ready, and then send the highest of all. */
+  private List<WaveReport> wave(Wave.Builder wave) {
+    keeper.clock().enter(Phase.BOUNDS);
+    int[] shares = pace.divide(wave, send(wave.clone().setCounting(true), _ -> 0));
+    keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
+    return send(wave, bank -> shares[bank]);
+  }
+
+  /** Ends the run if a bank's limit keeps it from going on, and nothing else is left to try. */
+  private Optional<Outcome> atLimit(Wave.Builder wave, List<WaveReport> reports, boolean stuck) {
+    if (stuck && wave.getYields() && reports.stream().anyMatch(WaveReport::hasWithheld)) {
+      keeper.clock().enter(Phase.TURN);
+      await(earlierLists);
+      return Optional.empty();
+    }
+    return thrift
+        .review(reports, stuck, goesOn())
+        .map(limit -> new Outcome.OutOfReach(limit + howFar(reports)));
+  }
+
+  private long count(ToLongFunction<Broker> count) {
+    return brokers.stream().mapToLong(count).sum();
+  }
+
+  /** A little under a like list's last score. Its candidates bring the cut-off near its end. */
+  private OptionalDouble recallFloor(Precedent like) {
+    List<Entry> list = like.list();
+    if (list.isEmpty() || question.getCold() || !Reuse.servesAgain(question)) {
+      return OptionalDouble.empty();
+    }
+    double last = list.getLast().score();
+    double floor = 2 * last - list.get(list.size() - 1 - list.size() / ENTRIES_A_PLACE).score();
+    return OptionalDouble.of(Math.max(0, floor));
+  }
+
+  /** Returns once every bank has done what the order says. */
+  private List<WaveReport> send(Wave.Builder order, IntUnaryOperator most) {
+    Wave wave = order.setNumber(++orders).build();
+    EntryMessage cutoff = standings.cutoff();
+    double neighbors = (double) total(BeginReply::getNeighborhood);
+    double listable = (double) Math.max(1, total(BeginReply::getListable));
+    long sections = total(BeginReply::getSections);
+    return withAll(
+        bank ->
+            drive(
+                brokers.get(bank),
+                wave.toBuilder()
+                    .setMost(most.applyAsInt(bank))
+                    .setShare((double) banks.get(bank).getNeighborhood() / neighbors)
+                    .setListableShare((double) banks.get(bank).getListable() / listable)
+                    .setForeignSections((int) sections - banks.get(bank).getSections()),
+                cutoff));
+  }
+
+  /** Serves one bank's batches until it has ended the wave. */
+  private WaveReport drive(Broker broker, Wave.Builder wave, EntryMessage cutoff) {
+    Advance.Builder advance = Advance.newBuilder();
+    while (true) {
+      AdvanceReply reply =
+          calls.ask(broker.bank, told(cutoff).setAdvance(advance.setWave(wave))).getAdvance();
+      if (reply.hasReport()) {
+        return reply.getReport();
+      }
+      if (reply.hasBatch()) {
+
+        wave.setReleased(true);
+        advance = broker.serve(reply.getBatch());
+      } else {
+        var _ = begin(broker.bank, broker.recap());
+        advance = Advance.newBuilder();
+      }
+    }
+  }
+
+  private static BankRequest.Builder told(EntryMessage cutoff) {
+    return BankRequest.newBuilder().setGuidance(Guidance.newBuilder().setCutoff(cutoff));
+  }
+
+  /**
+   * Takes in the end of a wave in which so many records left, and says whether it told anything.
+   */
+  private boolean take(List<WaveReport> reports, int left) {
+    pace.review(reports, left);
+    EntryMessage before = standings.cutoff();
+    List<Standings.Scored> fresh = new ArrayList<>();
+    for (int bank = 0; bank < reports.size(); bank++) {
+      OwnScores scores = reports.get(bank).getScores();
+      for (int s = 0; s < scores.getTokensCount(); s++) {
+        var scored = new Standings.Scored(bank, scores.getTokens(s), scores.getScores(s));
+        if (admitted.add(scored)) {
+          fresh.add(scored);
+        }
+      }
+    }
+    standings.admit(fresh);
+    if (standings.score() > before.getScore()) {
+      progress.addCutoffs(standings.score());
+    } else if (standings.full()
+        && !standings.breaksTies()
+        && reports.stream().anyMatch(WaveReport::getTied)) {
+      standings.breakTies();
+    }
+    tally(Lists.transform(reports, WaveReport::getRungsList));
+    if (left > 0 || !fresh.isEmpty()) {
+      progress.setRound(progress.getRound() + 1);
+      report(List.of());
+      keeper.save(progress.getRound());
+    }
+    LOG.log(
+        System.Logger.Level.DEBUG,
+        () ->
+            String.format(
+                Locale.ROOT,
+                "coordinator: round %d, %d candidates, %d copies, cut-off %.5g",
+                progress.getRound(),
+                count(Broker::candidates),
+                count(Broker::copies),
+                standings.score()));
+    boolean unchecked = reports.stream().anyMatch(WaveReport::getUnchecked);
+    if (unchecked) {
+      var _ = checkProofs();
+    }
+    return unchecked || !fresh.isEmpty() || !before.equals(standings.cutoff());
+  }
+
+  /** Limits that don't even let a list's worth out will stop the next run as early. */
+  private boolean goesOn() {
+    return Reuse.goesOn(question)
+        && !thrift.repeats()
+        && count(Broker::candidates) > question.getTop();
+  }
+
+  /** For a run that ends at a limit. */
+  private String howFar(List<WaveReport> reports) {
+    return goesOn()
+        ? String.format(
+            Locale.ROOT,
+            " The next run goes on from here: this one has judged %,d records, and had %,d proofs from earlier ones. At least %,d records are still open.",
+            count(Broker::candidates),
+            proofs,
+            reports.stream().mapToLong(WaveReport::getWaiting).sum())
+        : "";
+  }
+
+  /** A bank hears of the cut-off with the request for the ids that tie it. */
+  private List<RecordId> identify(List<Standings.Scored> scored) {
+    ListMultimap<Integer, Standings.Scored> byBank =
+        Multimaps.index(scored, Standings.Scored::bank);
+    EntryMessage cutoff = EntryMessage.newBuilder().setScore(standings.score()).build();
+    List<Iterator<ByteString>> ids =
+        withAll(
+            bank -> {
+              var tokens =
+                  Identify.newBuilder()
+                      .addAllTokens(Lists.transform(byBank.get(bank), Standings.Scored::token));
+              return tokens.getTokensCount() == 0
+                  ? Collections.emptyIterator()
+                  : calls
+                      .ask(bank, told(cutoff).setIdentify(tokens))
+                      .getIdentify()
+                      .getIdsList()
+                      .iterator();
+            });
+    return scored.stream().map(one -> new RecordId(ids.get(one.bank()).next())).toList();
+  }
+
+  /** Empty if a bank has open records after all, as after a failover. */
+  private Optional<Outcome> certify() {
+    keeper.clock().enter(Phase.CERTIFICATES);
+    List<Entry> list = standings.list();
+    Certify certify =
+        Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();
+    List<CertifyReply> replies =
+        withAll(bank -> calls.ask(bank, BankRequest.newBuilder().setCertify(certify)).getCertify());
+    if (!replies.stream().allMatch(CertifyReply::hasCertificate)) {
+      return Optional.empty();
+    }
+    tally(Lists.transform(replies, CertifyReply::getRungsList));
+    return Optional.of(
+        new Outcome.Proposal(list, replies.stream().map(CertifyReply::getCertificate).toList()));
+  }
+
+  private void tally(List<List<RungCount>> byBank) {
+    Tallies all = new Tallies();
+    byBank.forEach(all::addAll);
+    progress.clearRungs().addAllRungs(all.list());
+  }
+
+  /** Does a task for each bank, side by side. The first failure ends the wait. */
+  private <T> List<T> withAll(IntFunction<T> task) {
+    List<CompletableFuture<T>> tasks =
+        IntStream.range(0, calls.names.size())
+            .mapToObj(bank -> scheduler.fork("serve a bank", () -> task.apply(bank)))
+            .toList();
+    CompletableFuture<Void> all = Nodes.allOrFirstFailure(tasks);
+    await(all);
+    scheduler.join(all);
+    return tasks.stream().map(scheduler::join).toList();
+  }
+
+  private void await(CompletableFuture<?> end) {
+    do {
+      List<String> awaited = calls.awaited();
+      report(awaited);
+      if (keeper.stopped()) {
+        throw new Exchange.Stop(new Outcome.Stopped(awaited));
+      }
+    } while (!scheduler.await(end, POLL));
+  }
+
+  private void report(List<String> awaited) {
+    keeper.report(progress.clearAwaited().addAllAwaited(awaited).build());
+  }
+}

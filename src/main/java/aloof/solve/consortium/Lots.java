@@ -1,0 +1,59 @@
+package aloof.solve.consortium;
+
+import aloof.proto.Crowding;
+import aloof.proto.Wave;
+
+/**
+ * Sizes the waves where many candidates lie in groups that are ordinary once pooled. One member's
+ * verdict settles such a group in all banks, but no bank knows which groups the others are sending.
+ * So each sends a random lot of its nominees. The banks see how many of the last wave's repeated a
+ * group, and the lots shrink or grow until few do.
+ */
+final class Lots {
+  /** The repeats for each group that a lot aims at. Half as many would take twice the waves. */
+  private static final double REPEATS = 0.2;
+
+  /** Groups that make up less than one candidate in this many get no special treatment. */
+  private static final int FEW = 8;
+
+  /** The groups so far say nothing of bounds under this share of theirs. */
+  private static final double STRIDE = 2 / 3.0;
+
+  private final int banks;
+
+  /** So few that one more wave would cost more than their repeats. */
+  private final int handful;
+
+  private double share = 1;
+  private double floor = Double.POSITIVE_INFINITY;
+
+  /** Until verdicts have shown otherwise, any neighbors may be such a group. */
+  private boolean grouped = true;
+
+  Lots(int banks, int places) {
+    this.banks = banks;
+    handful = 4 + places / 16;
+  }
+
+  Wave.Builder guide(Wave.Builder wave) {
+    wave.setGrouped(grouped).setLot(share);
+    return grouped && floor < Double.POSITIVE_INFINITY
+        ? wave.setGroupFloor(floor)
+        : wave.clearGroupFloor();
+  }
+
+  /** Takes in what a bank has seen of a wave in which so many records left all banks. */
+  void review(Crowding last, int left) {
+    if (left > 0) {
+      grouped = FEW * last.getCenters() > left;
+      double repeats = (double) last.getRepeats() / Math.max(1, left - last.getRepeats());
+      share = Math.clamp(share * Math.min(2, REPEATS / repeats), 1.0 / FEW / banks, 1);
+      floor = grouped ? Math.min(floor, STRIDE * last.getBound()) : floor;
+    }
+  }
+
+  /** The share that leaves of so many nominees. */
+  double shareOf(double nominees) {
+    return Math.min(1, Math.max(share, handful / Math.max(1, nominees)));
+  }
+}

@@ -1,0 +1,111 @@
+package aloof.solve.consortium;
+
+import aloof.proto.Crowding;
+import aloof.proto.Question;
+import aloof.proto.Wave;
+import aloof.proto.WaveReport;
+import aloof.solve.proof.Reuse;
+import aloof.solve.protocol.Histogram;
+import aloof.solve.protocol.Level;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.DoubleToLongFunction;
+import java.util.function.DoubleUnaryOperator;
+
+/** How many records leave for the shared list in each wave, and from which banks. */
+final class Pace {
+  /** A wave has at most this many times the records of all before it. */
+  private static final int GROWTH = 4;
+
+  /**
+   * The same where candidates are each other's neighbors, so that each wave spares many of the
+   * next.
+   */
+  private static final int DENSE_GROWTH = 1;
+
+  /** A bank that has counted only its highest may have many more nearly as high. */
+  private static final double NEARLY = 0.8;
+
+  private final Question question;
+  private final Lots lots;
+
+  /** The waves so far that have had candidates, and how many those were. */
+  private int round;
+
+  private long sent;
+  private double level;
+
+  Pace(Question question, int banks) {
+    this.question = question;
+    lots = new Lots(banks, question.getTop() + banks * question.getPerBank());
+  }
+
+  /** {@code missing} is the number of the shared list's places that no exact score holds yet. */
+  Wave.Builder guide(Wave.Builder wave, int missing) {
+    int top = question.getTop();
+    int least = missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
+    return lots.guide(wave)
+        .setMissing(missing)
+        .setWidth(
+            (int) Math.max(least, (Reuse.servesAgain(question) ? DENSE_GROWTH : GROWTH) * sent))
+        .setRound(round)
+        .setLevel(level);
+  }
+
+  /**
+   * Takes in the banks' counts, sets the wave's level and lot, and returns how many of its ready
+   * records each bank sends. The highest bounds of all go first, and a tie in proportion.
+   */
+  int[] divide(Wave.Builder wave, List<WaveReport> counts) {
+    wave.setLevel(level(counts));
+    double width = wave.getWidth() / wave.getLot();
+    List<DoubleToLongFunction> ready =
+        counts.stream().map(report -> Histogram.from(report.getReady())).toList();
+    DoubleUnaryOperator all =
+        bound -> (double) ready.stream().mapToLong(bank -> bank.applyAsLong(bound)).sum();
+    double depth = counts.stream().mapToDouble(WaveReport::getDepth).max().orElseThrow();
+    double least =
+        Doubles.max(
+            wave.getLevel(),
+            Histogram.highestWith(width, all),
+            Math.min(NEARLY * depth, Histogram.highestWith(1, all)));
+    double above = Histogram.bound(Histogram.bin(least) + 1);
+    double sure = all.applyAsDouble(above);
+    double tied = all.applyAsDouble(least) - sure;
+    double portion = tied == 0 ? 0 : Math.min(1, (width - sure) / tied);
+    wave.setLot(lots.shareOf(all.applyAsDouble(question.getPerBank() > 0 ? 0 : least)));
+    return ready.stream()
+        .mapToInt(
+            bank -> {
+              long over = bank.applyAsLong(above);
+              return (int) (over + Math.ceil(portion * (double) (bank.applyAsLong(least) - over)));
+            })
+        .toArray();
+  }
+
+  private double level(List<WaveReport> reports) {
+    Histogram expected = new Histogram();
+    reports.forEach(report -> expected.addAll(report.getExpected()));
+    return round == 0 ? 0 : Level.of(question.getTop(), round, expected.reaching());
+  }
+
+  /**
+   * Takes in the end of a wave.
+   *
+   * @param left how many records the banks chose for it
+   */
+  void review(List<WaveReport> reports, int left) {
+    sent += left;
+    round += left > 0 || round > 0 ? 1 : 0;
+    level = level(reports);
+    // The bank that ended the wave last has seen all its centers.
+    lots.review(
+        Collections.max(
+            Lists.transform(reports, WaveReport::getCrowding),
+            Comparator.comparingInt(Crowding::getCenters)),
+        left);
+  }
+}

@@ -1,0 +1,76 @@
+package aloof.solve.consortium;
+
+import aloof.proto.Question;
+import aloof.proto.Wave;
+import aloof.proto.Wave.Care;
+import aloof.proto.WaveReport;
+import aloof.solve.consortium.RunKeeper.Precedent;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a run does about records that their banks keep back: those that a limit forbids and, in a
+ * rerun, those that the first run didn't send. The last records to leave are mostly needless. So
+ * the run waits until nothing else moves, and then tries what costs no limit anything, before it
+ * lets a new record out or gives up.
+ */
+final class Thrift {
+  private final long earlierRun;
+  private final boolean repeats;
+
+  /** The first is the present one. */
+  private final Deque<Care> cares;
+
+  /**
+   * The highest bound that a bank keeps back, or 0. No lower one can raise the cut-off past it, so
+   * none leaves: a run that one bank's limit may end must not spend the others' in vain.
+   */
+  private double least;
+
+  /** {@code earlier} is that of the run's precedent. */
+  Thrift(Question question, Optional<Question> earlier) {
+    earlierRun = earlier.map(Question::getRun).orElse(0L);
+    repeats = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
+    cares =
+        new ArrayDeque<>(
+            repeats
+                ? List.of(Care.CONFINED, Care.RECALLING, Care.CONFINED, Care.SPARING, Care.NONE)
+                : earlier.isPresent()
+                    ? List.of(Care.NONE, Care.RECALLING, Care.NONE)
+                    : List.of(Care.NONE));
+  }
+
+  boolean repeats() {
+    return repeats;
+  }
+
+  Wave.Builder guide(Wave.Builder wave) {
+    return wave.setEarlierRun(earlierRun)
+        .setRepeats(repeats)
+        .setCare(cares.element())
+        .setLeast(least);
+  }
+
+  /**
+   * Takes in a wave, and returns the limit that ends the run, if one does.
+   *
+   * @param stuck whether the wave has changed nothing
+   * @param goesOn whether the next run will go on from where a limit ends this one
+   */
+  Optional<String> review(List<WaveReport> reports, boolean stuck, boolean goesOn) {
+    Optional<WaveReport> highest =
+        reports.stream()
+            .filter(WaveReport::hasWithheld)
+            .max(Comparator.comparingDouble(WaveReport::getWithheld));
+    Optional<WaveReport> limited = highest.filter(report -> !report.getLimit().isEmpty());
+    least = goesOn ? 0 : limited.map(WaveReport::getWithheld).orElse(0.0);
+    if (cares.element() == Care.RECALLING || (stuck && highest.isPresent() && cares.size() > 1)) {
+      cares.remove();
+      return Optional.empty();
+    }
+    return limited.filter(_ -> stuck).map(WaveReport::getLimit);
+  }
+}

@@ -1,0 +1,70 @@
+package aloof.sim;
+
+import aloof.sim.Variant.Edit;
+import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
+import java.util.stream.Stream;
+
+/**
+ * A {@link Sweep} in which the ladder goes in waves, and banks work as only large ones do: steps
+ * pass through a deep tree, every rung is taken, and records move a few at a time. {@code InWaves
+ * FIRST COUNT THREADS}.
+ */
+public final class InWaves {
+  static final Variant VARIANT =
+      new Variant(
+          "in waves",
+          new Edit("solve/consortium/RunGroup.java", "Boolean.getBoolean(WAVES)", "true"),
+          new Edit("solve/shard/Spread.java", "WAYS = 4", "WAYS = 2"),
+          new Edit("solve/shard/HomeBounds.java", "TURN_BEAM = 32_768", "TURN_BEAM = 5"),
+          new Edit(
+              "solve/shard/HomeBounds.java",
+              "NEAR_SECTIONS = REACHES[REACHES.length - 1]",
+              "NEAR_SECTIONS = 3"),
+          new Edit("solve/bank/HomeLadder.java", "LEAST_BEAM = 64", "LEAST_BEAM = 2"),
+          new Edit("solve/bank/Ring.java", "PART = 4096", "PART = 7"),
+          new Edit("solve/bank/Cascade.java", "FEW = 64", "FEW = 2"),
+          new Edit("solve/protocol/Codec.java", "MAX_BATCH = 32_768", "MAX_BATCH = 48"));
+
+  /** Each with a part of the failure that it must cause. */
+  static final ImmutableMap<Variant, String> BUGS =
+      ImmutableMap.of(
+          bug(
+              "a route whose stretches overlap",
+              new Edit("solve/consortium/Route.java", "passed(leg, before, from)", "0")),
+          "",
+          bug(
+              "near sections that are probed twice",
+              new Edit(
+                  "solve/shard/HomeBounds.java",
+                  "step == 0 ? 0 : REACHES[step - 1]",
+                  "Math.min(step, 1)")),
+          "",
+          bug(
+              "an exact search without the sections that were missed",
+              new Edit("solve/bank/Ring.java", "!missed.isEmpty()", "false")),
+          "counts of records",
+          bug(
+              "a handed record that the gateway skips",
+              new Edit(
+                  "solve/bank/Inflow.java",
+                  "int r = 0;",
+                  "int r = lifted.getFrom() == 0 ? 0 : 1;")),
+          "differs from brute force",
+          bug(
+              "a failover that renews the credit",
+              new Edit(
+                  "solve/bank/BankWaves.java", "!order.getReleased() && !gate.isOwed()", "true"),
+              new Edit("solve/consortium/Hub.java", "|| total(BeginReply::getLogged) > 0", "")),
+          "began a wave");
+
+  private InWaves() {}
+
+  private static Variant bug(String name, Edit... edits) {
+    return new Variant(name, Stream.concat(VARIANT.edits().stream(), Stream.of(edits)).toList());
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    System.exit(VARIANT.sweep(args).inheritIO().start().waitFor());
+  }
+}
