@@ -10,4 +10,4 @@
 
 **The same mistake elsewhere.** A resent undo said "Nothing changed". And a resent upload that gave up waiting behind its own first copy got 429, at which the page forgot its key, so the next press was a new load. That one was found by reading, and has no test, since the wait takes a minute.
 
-**Tests.** `LoadsPageTest.whatTheBrowserSendsTwiceIsToldAsDoneOnce`. `MishapsPageTest.aVerdictAnErasureAndAPolicyThatTheBrowserSendsTwiceAreNotCalledRefused` covers the other buttons without a key.
+**Tests.** Behind a proxy that cut the connection at the answer, Chromium sent the file twice, and the page said "Stored 100 rows". In the suite: `LoadsPageTest.whatTheBrowserSendsTwiceIsToldAsDoneOnce`. `MishapsPageTest.aVerdictAnErasureAndAPolicyThatTheBrowserSendsTwiceAreNotCalledRefused` covers the other buttons without a key.

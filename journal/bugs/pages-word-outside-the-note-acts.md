@@ -25,4 +25,4 @@ The earlier verdict, that a modifier is impossible because browsers own Alt with
 
 **Tests.** `TypingPageTest.aSentenceReplacesNoColleaguesVerdict`, `aSentenceLeavesTheRecordBeforeAlone` and `noKeyThatWritesActsWhereverItBeginsAText`, and `CasesPageTest.aSentenceAfterACasesVerdictGoesIntoItsNote`.
 
-**Not tried.** A Mac, Firefox, and a browser with a window, whose menus could take a shortcut first.
+**In browsers with windows.** The tests' Chromium has no menus, which could take a shortcut first. So the shortcuts were also pressed through X11 in Chromium 156 and Firefox 153, singly and with Alt held, and all acted. A Mac and Windows were not tried.

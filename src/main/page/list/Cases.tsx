@@ -42,7 +42,11 @@ export function Cases({ run, by, filter }: { run: string; by: string; filter: Fi
             columns={[
               [`By ${by}`, ({ value }) => <CaseLink attribute={by} value={value} />],
               ['Records', ({ records }) => count(records), 'number'],
-              ['First rank', ({ rank }) => count(rank), 'number'],
+              [
+                'First rank',
+                ({ rank, bankRank }) => (bankRank ? <small>own {count(bankRank)}</small> : count(rank)),
+                'number',
+              ],
               ['Top score', (each) => score(each.score), 'number'],
               ['Verdict', (each) => <Verdicts of={each} />, 'verdicts'],
             ]}

@@ -170,12 +170,21 @@ class CasesPageTest {
   @Test
   @Order(1)
   void aHoldersNameKeepsItsLineOnAPhone() {
+    admin.issue("Wilhelmina", "analyst");
     browser.resize(400, 800);
     visit("access");
-    browser.shows("#tokens", "admin");
+    browser.shows("#tokens", "Wilhelmina");
     String lines =
         "return [...document.querySelectorAll('#tokens td:first-child bdi')].every(e => e.getClientRects().length === 1)";
     assertEquals(true, browser.driver.executeScript(lines));
+  }
+
+  @Test
+  @Order(1)
+  void aCasePastTheSharedListHasOnlyItsOwnRank() {
+    visit("list/2?by=card");
+    browser.shows("[aria-label=Cases] tbody tr:last-child", "own 20");
+    assertFalse(browser.texts("[aria-label=Cases] tbody tr").getFirst().contains("own"));
   }
 
   @Test
@@ -442,6 +451,21 @@ class CasesPageTest {
 
   @Test
   @Order(4)
+  void aRecordThatDroppedByItsDeletionIsExportedWithItsTimeAndAttributes() throws IOException {
+    browser.signIn(admin, "admin");
+    Path gone = Files.writeString(folder.resolve("gone.csv"), "id\n139\n");
+    cluster.run("delete", "--bank", "bank-01", gone).ok();
+    String run = cluster.run("run", "--top", 40, "--json").ok().json().path("run").asString();
+    String export =
+        "/v1/results/" + run + "/export?bank=bank-01&change=dropped&since=1&format=json";
+    JsonNode row = admin.get(export).ok().at("/rows/0");
+    assertEquals("139", row.path("id").asString());
+    assertEquals("m34", row.at("/attributes/merchant").asString(""));
+    assertTrue(row.has("time"));
+  }
+
+  @Test
+  @Order(5)
   void outcomesNameALostOwnList() {
     cluster.wipe("bank-01-node-01");
     cluster.up();
@@ -452,7 +476,7 @@ class CasesPageTest {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void aLoadStaysConfirmedThroughARestartWithoutTheLink() {
     browser.signIn(admin, "admin");
     Eventually.holds(
@@ -464,7 +488,7 @@ class CasesPageTest {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   @KnownBug("pages-unconfirmed-revocation-forgotten")
   void everyTabShowsThatARevocationIsNotConfirmed() {
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3");

@@ -36,7 +36,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A few days at one bank, in Chromium on a real cluster. Screenshots go to target/screenshots;
- * docs/analyst.png is "morning" with {@code -Dbanks=14 -Dtop=1000}.
+ * docs/analyst.png is "morning".
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PageTest {
@@ -277,7 +277,7 @@ class PageTest {
     browser.lists(IDS, List.of(LONG));
     browser.click("#export-csv");
     browser.click("#export-json");
-    String name = "aloof-run-" + list.path("run").asString();
+    String name = "aloof-run-" + list.path("run").asString() + "-new-fraud";
     List<String> csv = browser.downloaded(name + ".csv").lines().toList();
     assertEquals(2, csv.size());
     assertTrue(csv.getLast().contains(",'" + LONG + ",") && csv.getLast().contains("Case 2291"));

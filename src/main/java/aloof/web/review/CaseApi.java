@@ -58,6 +58,8 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
       @JsonPropertyDescription(
               "That of its first record. Past the shared list it counts on through the bank's own.")
           int rank,
+      @JsonPropertyDescription("Its rank in the bank's own list, if it is past the shared one.")
+          @Nullable Integer bankRank,
       @JsonPropertyDescription("That of its first record.") double score,
       @JsonPropertyDescription("How many of its records have each verdict.")
           Map<String, Integer> verdicts,
@@ -111,7 +113,9 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
         shown.size(),
         call.page(shown).stream()
             .map(
-                group -> describe(group.getKey(), group.getValue(), lastVerdicts(group.getValue())))
+                group ->
+                    describe(
+                        list, group.getKey(), group.getValue(), lastVerdicts(group.getValue())))
             .toList(),
         withoutValue,
         ReviewApi.provisional(list.run()),
@@ -135,7 +139,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
     return groups;
   }
 
-  private Case describe(String value, List<Line> lines, List<StoredVerdict> last) {
+  private Case describe(Compared list, String value, List<Line> lines, List<StoredVerdict> last) {
     Map<String, Integer> counts = new TreeMap<>();
     last.forEach(each -> counts.merge(each.getVerdict(), 1, Integer::sum));
     counts.remove("");
@@ -148,6 +152,9 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
         value,
         lines.size(),
         requireNonNull(first.rank()),
+        list.ranks().pooled(first.rank()) == null
+            ? list.ranks().inBank().get(first.entry().id())
+            : null,
         first.entry().score(),
         counts,
         notes,
@@ -204,6 +211,7 @@ public record CaseApi(ReviewApi lists, Reviews reviews, WebState state, Schedule
           "A record of this case has a verdict that you have not seen, so nothing was changed. Look at the case again.");
     }
     return describe(
+        list,
         group.getKey(),
         lines,
         command.getChanges().getChangesList().stream().map(state.verdicts::outcome).toList());

@@ -21,7 +21,7 @@ final class ListExport {
 
   private ListExport() {}
 
-  static Reply of(Call call, Review review) {
+  static Reply of(Call call, Review review, String nameEnd) {
     List<Column<Row>> columns = new ArrayList<>(Row.COLUMNS);
     addAbsent(columns, "absent_banks", review.run());
     addAbsent(columns, "previous_absent_banks", review.previous());
@@ -36,7 +36,7 @@ final class ListExport {
     columns.add(new Column<>("time", Row::time));
     review.attributes().forEach(name -> addNamed(columns, "attribute_", name, Row::attributes));
     review.features().forEach(name -> addNamed(columns, "feature_", name, Row::values));
-    return Csv.export(call, name(review.run()), columns, review.rows(), review);
+    return Csv.export(call, name(review.run()) + nameEnd, columns, review.rows(), review);
   }
 
   /** The prefix is only for a name that is taken, such as that of a feature called score. */

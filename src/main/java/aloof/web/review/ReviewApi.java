@@ -289,8 +289,10 @@ public final class ReviewApi {
     Found found = reviews.explained(list, EXPORT_PATIENCE);
     Function<Line, Row> whole =
         line -> {
-          Row row = reviews.row(list, line, found, now.details());
           ExportedRecords scored = line.change() == Change.DROPPED ? before : now;
+          // Only the earlier snapshot has the time and attributes of one that was deleted since.
+          ExportedRecords described = now.details().containsKey(line.entry().id()) ? now : scored;
+          Row row = reviews.row(list, line, found, described.details());
           return reviews.own(line.entry()) ? scored.addValues(row, line.entry().id()) : row;
         };
     return exports.make(
@@ -300,6 +302,7 @@ public final class ReviewApi {
             recordedFile(
                 call,
                 list,
+                filter,
                 review(
                     list,
                     filter,
@@ -308,8 +311,8 @@ public final class ReviewApi {
                     lines -> lines.stream().map(whole).toList())));
   }
 
-  private Reply recordedFile(Call call, Compared list, Review review) {
-    Reply file = ListExport.of(call, review);
+  private Reply recordedFile(Call call, Compared list, ReviewFilter filter, Review review) {
+    Reply file = ListExport.of(call, review, filter.inName(gateway.bank()));
     // The access log is never cut, so it must not get a card's number.
     String filters = call.queryWithout(VALUE);
     recorder.exported(call.account(), call.address(), RunFinder.id(list.run()), filters);

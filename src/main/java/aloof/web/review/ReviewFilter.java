@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,18 @@ record ReviewFilter(
     Optional<Match> match = Match.of(call, list, reviews);
     boolean ofOneBank = bank.isPresent() || verdict.isPresent() || match.isPresent();
     return new ReviewFilter(bank, change, verdict, match, ofOneBank);
+  }
+
+  /** How a file's name ends. A case's value is left out, since it may be a card's number. */
+  String inName(String ownBank) {
+    return Stream.of(
+            bank.filter(name -> !name.equals(ownBank)),
+            Optional.of(change).filter(chosen -> chosen != Selection.LISTED).map(Json::word),
+            verdict.map(word -> word.equals(NONE) ? "unjudged" : word),
+            match.map(_ -> "case"))
+        .flatMap(Optional::stream)
+        .map(word -> "-" + word)
+        .collect(Collectors.joining());
   }
 
   ReviewFilter withOwnList() {

@@ -281,7 +281,7 @@ class CasesTest {
       assertEquals(
           RING_ROWS,
           browser
-              .downloaded("aloof-run-1.csv")
+              .downloaded("aloof-run-1-case.csv")
               .lines()
               .filter(line -> line.contains("A test terminal"))
               .count());
