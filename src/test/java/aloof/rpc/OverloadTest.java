@@ -17,6 +17,7 @@ import com.google.protobuf.BytesValue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -128,6 +129,46 @@ class OverloadTest {
 
     release.complete(EMPTY);
     puts.forEach(scheduler::join);
+  }
+
+  @Test
+  void timeoutsAndCutsAtAnyMomentMixUpNoReplyAndLeaveTheLaneAllItsRoom() {
+    int atOnce = 3;
+    var echo = method("echo").atOnce(atOnce);
+    endpoint.serve(
+        echo,
+        (_, request) -> {
+          if (request.equals(EMPTY)) {
+            begun.incrementAndGet();
+            scheduler.join(release);
+          }
+          return request;
+        });
+    Random random = new Random(1);
+    for (int burst = 0; burst < 150; burst++) {
+      List<CompletableFuture<Boolean>> checks = new ArrayList<>();
+      for (int call = 0; call < 20; call++) {
+        int size = 1 + random.nextInt(1 << random.nextInt(23));
+        BytesValue request = BytesValue.of(FOUR_MIB.getValue().substring(0, size));
+        checks.add(
+            network
+                .call(address(), echo, request, Duration.ofNanos(random.nextInt(30_000_000)))
+                .handle((reply, e) -> e instanceof Unavailable || request.equals(reply)));
+      }
+      if (burst % 10 == 0) {
+        scheduler.sleep(Duration.ofNanos(random.nextInt(5_000_000)));
+        endpoint.suspend("A cut.");
+        endpoint.resume();
+      }
+      checks.forEach(check -> assertTrue(scheduler.join(check)));
+      Eventually.holds("a connection", () -> call(ping, EMPTY).handle((_, e) -> e == null).join());
+    }
+    var held = calls(2 * atOnce, echo, EMPTY);
+    Eventually.holds("a full lane", () -> begun.get() >= atOnce);
+    ping();
+    assertEquals(atOnce, begun.get());
+    release.complete(EMPTY);
+    held.forEach(scheduler::join);
   }
 
   /** A handler that calls its own method once more, when all have begun that can. */
