@@ -19,6 +19,7 @@ One catalog with 222 machines, 888 partitions and 222 first loads, on one core o
 
 - A commit went through all of its pieces for each partition. It now groups them once.
 - Health went through all machines for each partition, and all pieces six times. It now looks at a partition's pieces only if a holder lacks one or has yet to report on a detour.
+- A swap went through the partitions for each bundle, which was 5% of the leader's CPU during a day's load at 222. It now intersects two sets of bits. We did not time that again.
 - A placement sorted all machines for each partition. It now does so when a stand-in is first asked for.
 
 ## Heads
@@ -63,7 +64,7 @@ The catalog decides, so the bound is exact, and a ticket stops counting after a 
 
 Sparing three machines adds 3 / (N - 3) to the others' work. Heartbeats alone had cost a member about N / 600 of its core. Those meet at 44, so it begins at 48, and ends under 40. That limit is reasoned, not tuned.
 
-A new bank's members bring no partitions. With 888 partitions on 219 machines, twelve would have five where the others have four, and every run waits for those. An existing bank has that unevenness, as one that has grown does.
+A new bank's members bring no partitions. With 888 partitions on 219 machines, twelve would have five where the others have four, and every run waits for those. An existing bank has that unevenness, as one that has grown does. At 222 it moves 47 of its 2,664 copies of partitions, and a new seat moves 12.
 
 On real processes, a bank of 48 with 2 million records of 0.6.0 was upgraded. Its members were empty within half a minute of its being ready, and a run gave the same digest as before.
 

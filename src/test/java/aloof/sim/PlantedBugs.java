@@ -289,8 +289,8 @@ List<Piece> pieces = open(view, refs);
               "a bundle dropped before all partitions have their slices",
               new Edit(
                   "storage/catalog/PieceTable.java",
-                  ".anyMatch(partition -> awaits(partition, bundle))",
-                  ".noneMatch(p -> Bundle.spans(bundle, p.getPartition()) && !awaits(p, bundle))")),
+                  "behind.intersects(BitSet.valueOf(bundle.getSpans().asReadOnlyByteBuffer()))",
+                  "ahead.stream().noneMatch(p -> Bundle.spans(bundle, p.getPartition()))")),
           new Variant(
               "a relay that counts before it is answered",
               new Edit(

@@ -10,11 +10,14 @@ import aloof.storage.piece.Bundle;
 import aloof.storage.piece.PieceName;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -134,11 +137,18 @@ final class PieceTable {
         && Bundle.spans(bundle, partition.getPartition());
   }
 
+  /** The bundles' positions rise, so one pass finds for each the partitions that are behind it. */
   private void dropSpreadBundles(CatalogHead.Builder next) {
+    var ahead = new PriorityQueue<>(Comparator.comparingLong(PartitionPieces::getSpreadThrough));
+    ahead.addAll(partitions);
+    BitSet behind = new BitSet();
     List<PieceRef> bundles = next.getBundlesList();
     next.clearBundles();
     for (PieceRef bundle : bundles) {
-      if (partitions.stream().anyMatch(partition -> awaits(partition, bundle))) {
+      while (!ahead.isEmpty() && ahead.element().getSpreadThrough() < bundle.getPosition()) {
+        behind.set(ahead.remove().getPartition());
+      }
+      if (behind.intersects(BitSet.valueOf(bundle.getSpans().asReadOnlyByteBuffer()))) {
         next.addBundles(bundle);
       } else {
         var home = without(bundle.getPartition(), List.of(bundle)).setRevision(next.getRevision());
