@@ -73,6 +73,9 @@ public final class BankCalls {
   /** Enough to share a read of the log. Each may be building a reply of megabytes. */
   private static final int READS_AT_ONCE = 16;
 
+  /** Each holds whole pieces or bundles in memory, and all of a bank may ask at one moment. */
+  private static final int FILES_AT_ONCE = 8;
+
   private static final int PUTS_AT_ONCE = 64;
 
   // Served by the catalog's members. CatalogService says who may send which command.
@@ -141,19 +144,24 @@ public final class BankCalls {
 
   public static final Method<PieceRefs, HeldPieces> HELD =
       method(
-          "Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), andBackup(ALL));
+              "Held",
+              PieceRefs.getDefaultInstance(),
+              HeldPieces.getDefaultInstance(),
+              andBackup(ALL))
+          .atOnce(FILES_AT_ONCE);
   public static final Method<PieceRefs, PieceFiles> FETCH =
       method(
               "Fetch",
               PieceRefs.getDefaultInstance(),
               PieceFiles.getDefaultInstance(),
               andBackup(NODES))
-          .atOnce(READS_AT_ONCE / 2);
+          .atOnce(FILES_AT_ONCE);
   public static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
   public static final Method<SliceQuery, BundleSlices> SLICES =
-      method("Slices", SliceQuery.getDefaultInstance(), BundleSlices.getDefaultInstance(), NODES);
+      method("Slices", SliceQuery.getDefaultInstance(), BundleSlices.getDefaultInstance(), NODES)
+          .atOnce(FILES_AT_ONCE);
   public static final Method<SliceCheckRequest, LoadCheckReply> CHECK_SLICES =
       method(
           "CheckSlices",
