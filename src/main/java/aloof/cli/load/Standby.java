@@ -20,18 +20,19 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration PING_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Twice this is about what it takes to have a call's code compiled. */
-  private static final int PINGS = 300;
+  /** The code that sends a load runs once for each TLS record, and is compiled after 2,000 uses. */
+  private static final int PINGS = 2500;
 
   void await() {
     Network network = folder.bank(bank);
     if (isDue()) {
       return;
     }
-    greet(network, folder.followGateways(bank).get());
+    List<String> members = folder.followGateways(bank).get();
+    greet(network, members, members.size());
     // In a large bank, a connection from each loader to each machine would only burden them.
     BankClient client = folder.client(bank);
-    var _ = folder.scheduler().fork("greet", () -> greet(network, client.likelyPeers()));
+    var _ = folder.scheduler().fork("greet", () -> greet(network, client.likelyPeers(), PINGS));
     LoadRehearsal.run(this::isDue);
     System.err.println("Waiting for " + marker + ".");
     while (!isDue()) {
@@ -44,8 +45,8 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
   }
 
   @CanIgnoreReturnValue
-  private boolean greet(Network network, List<String> machines) {
-    for (int sent = 0; sent < PINGS && !machines.isEmpty() && !isDue(); sent += machines.size()) {
+  private boolean greet(Network network, List<String> machines, int pings) {
+    for (int sent = 0; sent < pings && !machines.isEmpty() && !isDue(); sent += machines.size()) {
       var replies =
           machines.stream()
               .map(to -> network.call(to, BankCalls.PING, BankCalls.VOID, PING_TIMEOUT))
