@@ -17,12 +17,16 @@ final class KeyPrints {
   /** For each block of rows, a number between its keys and those before it. */
   private final long[] fences;
 
+  private final double secondFence;
+  private final double blocksPerKey;
   private final BitSet erased;
 
   private KeyPrints(int[] prints, long[] fences, BitSet erased) {
     this.prints = prints;
     this.fences = fences;
     this.erased = erased;
+    secondFence = fences[Math.min(1, fences.length - 1)];
+    blocksPerKey = (fences.length - 2) / Math.max(1, fences[fences.length - 1] - secondFence);
     erased.stream().forEach(row -> prints[row] = 0);
   }
 
@@ -79,12 +83,30 @@ final class KeyPrints {
     return key == Long.MAX_VALUE ? prints.length : Math.min(prints.length, start(key + 1) + BLOCK);
   }
 
+  /**
+   * The last block whose fence is under the key, or the first. With random keys a guess lands
+   * beside it, which spares most of the cache misses of halving.
+   */
   private int firstBlock(long key) {
-    int block = 0;
-    for (int left = fences.length; left > 1; left -= left / 2) {
-      block += fences[block + left / 2] < key ? left / 2 : 0;
+    int low = Math.clamp((long) (1 + (key - secondFence) * blocksPerKey), 0, fences.length - 1);
+    int high = low;
+    for (int step = 1; low > 0 && fences[low] >= key; step *= 2) {
+      high = low;
+      low = Math.max(0, low - step);
     }
-    return block;
+    for (int step = 1; high < fences.length && fences[high] < key; step *= 2) {
+      low = high;
+      high = Math.min(fences.length, high + step);
+    }
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (fences[middle] < key) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /**

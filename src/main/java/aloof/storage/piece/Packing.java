@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's form on its way to the machines that store it, where a load spends most of its time
@@ -36,15 +37,26 @@ public final class Packing {
   /** The last key and the last time. */
   private final long[] previous;
 
-  private Packing(PieceShape shape, ByteBuffer file) {
+  /**
+   * @param last whose arrays it takes over if they fit. They are larger than a large bank's slice
+   */
+  private Packing(PieceShape shape, ByteBuffer file, @Nullable Packing last) {
     this.shape = shape;
     this.file = file;
     stride = shape.stride() / 4;
     int rows = Math.min(ROWS, shape.rows());
     int columns = shape.rowBytes() / 4 + 4;
-    words = new int[rows * columns];
-    longs = new long[rows];
-    bits = new ColumnBits(rows, columns);
+    if (last != null
+        && last.longs.length >= rows
+        && last.words.length == last.longs.length * columns) {
+      words = last.words;
+      longs = last.longs;
+      bits = last.bits;
+    } else {
+      words = new int[rows * columns];
+      longs = new long[rows];
+      bits = new ColumnBits(rows, columns);
+    }
     previous = new long[] {file.getLong(PieceShape.MIN_KEY), file.getLong(PieceShape.MIN_TIME)};
   }
 
@@ -58,13 +70,15 @@ public final class Packing {
     if (file.getRef().getBundle()) {
       out.add(ByteString.copyFrom(in, Bundle.tableBytes(in)));
     }
+    Packing last = null;
     while (in.hasRemaining()) {
       ByteBuffer piece = littleEndian(in);
       PieceShape shape = PieceShape.unchecked(piece);
       if (shape.isFirstFormat()) {
         return file;
       }
-      new Packing(shape, piece).packInto(out);
+      last = new Packing(shape, piece, last);
+      last.packInto(out);
       in.position(in.position() + shape.size());
     }
     return file.toBuilder().setBytes(ByteString.copyFrom(out)).setUnpackedBytes(in.limit()).build();
@@ -82,8 +96,17 @@ public final class Packing {
       if (file.getRef().getBundle()) {
         out = ByteString.copyFrom(in, Bundle.tableBytes(in));
       }
-      while (in.hasRemaining()) {
-        out = out.concat(unpackPiece(in, size - out.size()));
+      for (Packing last = null; in.hasRemaining(); ) {
+        PieceShape shape = PieceShape.unchecked(littleEndian(in));
+        if (shape.isFirstFormat() || !shape.fits(size - out.size())) {
+          throw new IllegalArgumentException();
+        }
+        byte[] bytes = new byte[shape.size()];
+        in.get(bytes, 0, shape.values());
+        last = new Packing(shape, littleEndian(ByteBuffer.wrap(bytes)), last);
+        last.unpackRows(in, bytes);
+        in.get(bytes, shape.textEnds(), bytes.length - shape.textEnds());
+        out = out.concat(UnsafeByteOperations.unsafeWrap(bytes));
       }
     } catch (IndexOutOfBoundsException | BufferUnderflowException | IllegalArgumentException e) {
       throw new Damage(PieceName.of(file.getRef()), "it can't be unpacked");
@@ -114,18 +137,6 @@ public final class Packing {
       at = end;
     }
     return slices;
-  }
-
-  private static ByteString unpackPiece(ByteBuffer in, int mostBytes) {
-    PieceShape shape = PieceShape.unchecked(littleEndian(in));
-    if (shape.isFirstFormat() || !shape.fits(mostBytes)) {
-      throw new IllegalArgumentException();
-    }
-    byte[] bytes = new byte[shape.size()];
-    in.get(bytes, 0, shape.values());
-    new Packing(shape, littleEndian(ByteBuffer.wrap(bytes))).unpackRows(in, bytes);
-    in.get(bytes, shape.textEnds(), bytes.length - shape.textEnds());
-    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   private void packInto(List<ByteString> out) {

@@ -84,6 +84,7 @@ public final class LoadChecker {
   public void prepare(String self) {
     // Its slices may have been spread since.
     listing = new Memo<>();
+    storedKeys.values().forEach(StoredKeys::release);
     List<Integer> partitions = follower.ledBy(self);
     CatalogView view = follower.current(partitions);
     if (view.head().getLayout().getMachinesCount() < FILTERING_MACHINES) {
@@ -235,8 +236,12 @@ public final class LoadChecker {
   }
 
   private LoadCheckReply compare(
-      CatalogView view, int partition, List<Piece> own, List<ListedPiece> stored) {
+      CatalogView view, int partition, List<Piece> own, List<ListedPiece> listed) {
     List<Piece> fresh = own.stream().filter(piece -> !piece.stamps()).toList();
+    List<ListedPiece> stored =
+        storedKeys(partition).sharing(fresh, ListedPiece.pieces(listed)).stream()
+            .mapToObj(listed::get)
+            .toList();
     List<Piece> all = new ArrayList<>(fresh);
     all.addAll(ListedPiece.pieces(stored));
     var counts =

@@ -1,10 +1,12 @@
 package aloof.storage.piece;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,6 +65,31 @@ class IdJoinTest {
       expected.removeIf(match -> match.getFirst() != 0);
       found.removeIf(match -> match.getFirst() != 0);
       assertEquals(expected, found, "step " + step);
+
+      List<Piece> others = List.copyOf(pieces.subList(1, pieces.size()));
+      for (int turn = 0; turn < 2; turn++) {
+        BitSet sharing = stored.sharing(pieces.subList(0, 1), others);
+        expected.forEach(match -> assertTrue(sharing.get(match.get(2) - 1)));
+        // It may build the filter anew, and of fewer pieces.
+        stored.prepare(pieces.subList(0, 1));
+      }
+    }
+  }
+
+  @Test
+  void printsFindEveryKeyHoweverTheKeysAreSpread() {
+    var random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      int shifts = 1 + random.nextInt(64);
+      long[] keys =
+          random.longs(1 << random.nextInt(13)).map(key -> key >> random.nextInt(shifts)).toArray();
+      keys[0] = round % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+      Arrays.sort(keys);
+      KeyPrints prints = KeyPrints.of(keys, new BitSet());
+      for (int row = 0; row < keys.length; row++) {
+        assertEquals(row, prints.next(keys[row], row));
+        assertTrue(prints.start(keys[row]) <= row && row < prints.end(keys[row]));
+      }
     }
   }
 
