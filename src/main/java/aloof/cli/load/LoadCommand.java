@@ -113,10 +113,9 @@ abstract class LoadCommand implements Runnable {
       if (completes != null) {
         var _ = Feed.parse(completes);
       }
-      countAhead(expiry);
       // A load's key needs this text, whose first making takes a twentieth of a day's load.
       var _ = options.toString();
-      new Standby(opened.get(), bank, waitFor).await();
+      new Standby(opened.get(), bank, waitFor).await(() -> countAhead(expiry));
     }
     if (files != null && sql == null) {
       InputFiles input = InputFiles.of(files, System.err::println);

@@ -23,7 +23,8 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
   /** The code that sends a load runs once for each TLS record, and is compiled after 2,000 uses. */
   private static final int PINGS = 2500;
 
-  void await() {
+  /** Runs {@code whenReady} once the core is free again, unless the files were there at once. */
+  void await(Runnable whenReady) {
     Network network = folder.bank(bank);
     if (isDue()) {
       return;
@@ -34,6 +35,7 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
     BankClient client = folder.client(bank);
     var _ = folder.scheduler().fork("greet", () -> greet(network, client.likelyPeers(), PINGS));
     LoadRehearsal.run(this::isDue);
+    whenReady.run();
     System.err.println("Waiting for " + marker + ".");
     while (!isDue()) {
       folder.scheduler().sleep(POLL);

@@ -36,8 +36,11 @@ final class FanoutCall<Q extends Message, R extends Message> {
    */
   private static final int MOST_WATCHED = 16;
 
-  /** A load waits for these, and asking twice changes nothing. */
-  private static final Set<Method<?, ?>> HEDGED = Set.of(BankCalls.CHECK, BankCalls.CHECK_SLICES);
+  /**
+   * A load waits for these, asking twice changes nothing, and a machine that would have to fetch
+   * much declines at first.
+   */
+  private static final Set<Method<?, ?>> CHECKS = Set.of(BankCalls.CHECK, BankCalls.CHECK_SLICES);
 
   final NavigableSet<Integer> open;
   final Set<String> failed = new HashSet<>();
@@ -106,7 +109,7 @@ final class FanoutCall<Q extends Message, R extends Message> {
         if (stalled || waiting.size() <= MOST_WATCHED) {
           share.watch();
         }
-        if (HEDGED.contains(method) && stragglers.isLate(share.machine)) {
+        if (CHECKS.contains(method) && stragglers.isLate(share.machine)) {
           share.hedge(name -> failed.contains(name) || stragglers.isLate(name));
         }
       }
@@ -125,8 +128,18 @@ final class FanoutCall<Q extends Message, R extends Message> {
         .min(Comparator.comparing(name -> fanout.behind().test(partition, name)));
   }
 
+  /**
+   * A machine that is no holder has to fetch the partition first. So a caller's own doubts don't
+   * send it there: one that is short of CPU doubts a whole bank, but for a few machines.
+   */
   private Optional<String> anyMachine(Target now, int partition) {
-    return peers.bestFirst(now.placement().candidates(partition), now.down()).stream()
+    List<BankMachine> holders = now.placement().holders(partition);
+    boolean standIn =
+        CHECKS.contains(method)
+            || holders.stream().map(BankMachine::getName).allMatch(now.down()::contains);
+    return peers
+        .bestFirst(standIn ? now.placement().candidates(partition) : holders, now.down())
+        .stream()
         .map(BankMachine::getName)
         .filter(name -> !failed.contains(name) && !name.equals(except.get(partition)))
         .findFirst();

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +139,23 @@ class DayLoadTest {
     long start = bank.sim.nanos();
     bank.load(day(bank, 200, 400, 2));
     assertTrue(bank.sim.nanos() - start >= Duration.ofMinutes(1).toNanos());
+  }
+
+  @Test
+  void aCounterThatHearsFewMachinesDoesNotMakeThemFetchTheWholeBank() {
+    SimBank bank = bank(8).bundling(false);
+    bank.load(day(bank, 200, 2000, 2));
+    SimProcess counter = bank.sim.process("counter");
+    BankClient client = bank.client(counter);
+    IntStream.range(1, 8).forEach(node -> bank.network.cut("counter", bank.name(node)));
+    bank.steps.calls.clear();
+    var count = counter.fork("count", () -> client.countExpiry(CUT));
+    assertTrue(
+        bank.sim.runUntil(() -> bank.steps.calls.contains(BankCalls.DAYS), Duration.ofMinutes(1)));
+    bank.sim.runFor(Duration.ofSeconds(20));
+    bank.network.heal();
+    assertEquals(100, counter.join(count).records());
+    assertEquals(0, bank.steps.calls.count(BankCalls.FETCH));
   }
 
   private static LoadReceipt expireAfter(SimBank bank, ExpiryCount count, int recounts) {
