@@ -139,3 +139,22 @@ A checker, a model that didn't write it, read 3cf56cbf, and ran the test with bo
 | Test | Change | Ruling |
 |---|---|---|
 | `ScenarioTest.leadersThatDieInMidRoundShareOneBatch` | The batch includes what the first leader had asked for without an answer | The old count [was wrong](bugs/storage-bank-put-back-in-mid-load.md). As strict where no request is open, as in all four cases when it was checked, and it watches 500 ms longer. Otherwise narrowly looser: it allows for records that were asked for, where only those that a bank has logged need it. One variant of the code had 2 open beside 11 that had left. Neither form notices if `Dealer` ends its recovery before the batch is scored again |
+
+## The credit of waves
+
+A checker, a model that wrote none of it, read what ff376f68 changed in the tests, and ran its planted bugs.
+
+| Test | Change | Ruling |
+|---|---|---|
+| `BorderWatch`, for runs in rounds | Two checks moved into methods | As strict: every check is made as before, in the same order and with the old credit |
+| `BorderWatch`, for runs in waves | Each batch is checked against the log, the values and the limits, and by `CreditWatch` | Follows the wider credit, but was looser than that in four ways, which are mended below. Ids, fine windows and the reported counts are checked as in rounds |
+| `SolverPropertiesTest`, `VoucherWatch`, `SealedValues`, `MemoryConsortium` | They also follow waves | As strict: the old properties draw the same cases and assert the same |
+
+| The check of waves | Why that was too little | Now |
+|---|---|---|
+| Counted only the records that were out at one moment | A wave leaves in batches, each with its verdicts before the next. The simulation's hold 48 and no credit is under 100, so the check could never fail | It counts all of a wave, against the credit that it began with. A first credit of 21 for each place, with waves that fill it, fails seed 2 |
+| Asked for verdicts only on records that had been sent | A wave could begin while part of the one before was logged and yet to leave | That part fails the check when it leaves |
+| Took a record for known if any other run had logged its id | With new values or a new member it is new again | It is also new if the log says so |
+| Didn't ask whether all banks had opened the snapshot | The rule demands it | It does |
+
+Four of the five planted bugs failed one of the first six seeds. The failover that renews the credit was not caught in five minutes of seeds, since the hub must be lost just before a first verdict. It now has a scene.

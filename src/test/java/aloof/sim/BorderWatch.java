@@ -1,10 +1,12 @@
 package aloof.sim;
 
+import aloof.gateway.privacy.LoggedBatches;
 import aloof.ledger.Ledger;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
+import aloof.proto.BankTally;
 import aloof.proto.Batch;
 import aloof.proto.FromBank;
 import aloof.proto.Hint;
@@ -22,6 +24,7 @@ import aloof.solve.protocol.Codec;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.SetMultimap;
@@ -70,6 +73,9 @@ final class BorderWatch implements World.Tap {
 
     /** For a run in waves, by bank. */
     final Map<String, CreditWatch> credits = new HashMap<>();
+
+    /** The banks that have told a hub in waves that they have opened the snapshot. */
+    final Set<String> opened = new HashSet<>();
 
     CreditWatch credit(String bank) {
       return credits.computeIfAbsent(bank, _ -> new CreditWatch());
@@ -198,6 +204,9 @@ final class BorderWatch implements World.Tap {
     if (reply.getDisclose().getTokensCount() > 0) {
       checkCandidates(site, question, reply, sealed);
     }
+    if (reply.hasBegin()) {
+      run(question.getRun()).opened.add(site.name);
+    }
     if (reply.getAdvance().hasBatch()) {
       checkBatch(site, question, reply, sealed);
     }
@@ -269,11 +278,18 @@ final class BorderWatch implements World.Tap {
     List<double[]> points = checkValues(site, question, ids, sealed);
     Batch batch = reply.getAdvance().getBatch();
     List<ByteString> tokens = tokens(reply);
+    List<BankTally> members = record(site, question).getTally().getBanksList();
+    sim.check(
+        !members.isEmpty() && run.opened.containsAll(Lists.transform(members, BankTally::getBank)),
+        "A record left %s before all banks had opened the snapshot",
+        site.name);
+    Set<RecordId> loggedAsNew = loggedAsNew(site, question.getRun());
     Set<Integer> fresh = new HashSet<>();
     for (int c = 0; c < ids.size(); c++) {
       run.left(site.name).add(ids.get(c));
       if (run.everLeft.put(site.name, ids.get(c))
-          && !wasLogged(site, ids.get(c), question.getRun())) {
+          && (loggedAsNew.contains(ids.get(c))
+              || !wasLogged(site, ids.get(c), question.getRun()))) {
         fresh.add(batch.getTokens(c));
         run.underWay.put(
             site.name, tokens.get(c), new Sent(ids.get(c), Doubles.asList(points.get(c))));
@@ -290,13 +306,24 @@ final class BorderWatch implements World.Tap {
     sim.mark("batches of waves checked");
   }
 
+  /** Also those that have left before with other values, or to fewer members. */
+  private static Set<RecordId> loggedAsNew(Site site, long run) {
+    return site.gateways.values().stream()
+        .flatMap(gateway -> LoggedBatches.of(gateway.privacy(), run).stream())
+        .flatMap(batch -> batch.getNewPlacesList().stream().map(batch::getIds))
+        .map(RecordId::new)
+        .collect(Collectors.toSet());
+  }
+
+  private static RunRecord record(Site site, Question question) {
+    return site.gateways.values().stream()
+        .flatMap(gateway -> gateway.history().run(question.getRun()).stream())
+        .findFirst()
+        .orElseThrow();
+  }
+
   private void checkLimits(Site site, Question question, List<RecordId> ids) {
-    RunRecord record =
-        site.gateways.values().stream()
-            .flatMap(gateway -> gateway.history().run(question.getRun()).stream())
-            .findFirst()
-            .orElseThrow();
-    long distinct = limits.get(site.name).leave(record, ids);
+    long distinct = limits.get(site.name).leave(record(site, question), ids);
     if (distinct > run(question.getRun()).left(site.name).size() && world.plan.cap().isPresent()) {
       sim.mark("cap held over several runs");
     }

@@ -32,14 +32,14 @@ public final class InWaves {
           bug(
               "a route whose stretches overlap",
               new Edit("solve/consortium/Route.java", "passed(leg, before, from)", "0")),
-          "",
+          "exceeds its bound",
           bug(
               "near sections that are probed twice",
               new Edit(
                   "solve/shard/HomeBounds.java",
                   "step == 0 ? 0 : REACHES[step - 1]",
                   "Math.min(step, 1)")),
-          "",
+          "exceeds its bound",
           bug(
               "an exact search without the sections that were missed",
               new Edit("solve/bank/Ring.java", "!missed.isEmpty()", "false")),
@@ -52,11 +52,18 @@ public final class InWaves {
                   "int r = lifted.getFrom() == 0 ? 0 : 1;")),
           "differs from brute force",
           bug(
-              "a failover that renews the credit",
-              new Edit(
-                  "solve/bank/BankWaves.java", "!order.getReleased() && !gate.isOwed()", "true"),
-              new Edit("solve/consortium/Hub.java", "|| total(BeginReply::getLogged) > 0", "")),
-          "began a wave");
+              "a wave beyond the credit",
+              new Edit("solve/bank/Chooser.java", "wanted = width(wave)", "wanted = 1000"),
+              new Edit("solve/bank/Chooser.java", "wave.getMost()", "1000"),
+              new Edit("solve/bank/Gate.java", "FIRST_CREDIT = 20", "FIRST_CREDIT = 21")),
+          "overdraws its credit");
+
+  /** It shows only if a hub is lost between a record's leaving and its first verdict. */
+  static final Variant RENEWED_CREDIT =
+      bug(
+          "a failover that renews the credit",
+          new Edit("solve/bank/BankWaves.java", "!order.getReleased() && !gate.isOwed()", "true"),
+          new Edit("solve/consortium/Hub.java", "|| total(BeginReply::getLogged) > 0", ""));
 
   private InWaves() {}
 

@@ -28,6 +28,7 @@ public final class PlantedBugs {
 
   static final List<Staged> STAGED =
       List.of(
+          new Staged(InWaves.RENEWED_CREDIT, Scene.HUB_LOST_WITH_A_BATCH, "began a wave"),
           new Staged(
               new Variant(
                   "a missing fence: the ledger forgets the incarnations that it has shut out",

@@ -1,6 +1,7 @@
 package aloof.sim;
 
 import aloof.proto.CatalogCommand;
+import aloof.proto.FromBank;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
@@ -20,6 +21,7 @@ enum Scene {
   FAST_GATEWAY_CLOCK(Scene::fastGatewayClock),
   FAST_COORDINATOR_CLOCK(Scene::fastCoordinatorClock),
   BANK_AWAY_IN_A_RUN(Scene::bankAwayInARun),
+  HUB_LOST_WITH_A_BATCH(Scene::hubLostWithABatch),
   OLD_MACHINES_RETURN(Scene::oldMachinesReturn),
   CLONE(Scene::cloneOfTheFolders),
   DRILL_OUTLASTS_THE_BANK(Scene::drillOutlastsTheBank);
@@ -110,6 +112,24 @@ enum Scene {
     line.sim.runFor(MINUTE);
     mend.run();
     line.await(waiting);
+  }
+
+  /** For a run in waves. */
+  private static void hubLostWithABatch(Line line) {
+    line.world.taps.add(
+        new World.Tap() {
+          private boolean struck;
+
+          @Override
+          public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+            if (!struck && message.getSolved().getAdvance().hasBatch()) {
+              struck = true;
+              line.killCoordinator();
+            } else {
+              coordinator.accept(message);
+            }
+          }
+        });
   }
 
   private static void oldMachinesReturn(Line line) {

@@ -133,6 +133,17 @@ class SimulationTest {
         report);
   }
 
+  @Test
+  @Tag("long")
+  void bugsInWavesAreCaught() throws IOException {
+    for (var bug : InWaves.BUGS.entrySet()) {
+      assertTrue(
+          PlantedBugs.firstFailure(bug.getKey(), "100", Integer.toString(THREADS), bug.getValue())
+              .isPresent(),
+          bug.getKey()::name);
+    }
+  }
+
   /** Shows that the seeds with small waves do reach a second wave. */
   @Test
   @Tag("long")

@@ -38,7 +38,9 @@ import aloof.solve.proof.ProofStore;
 import aloof.solve.shard.NodeSolver;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -78,6 +80,9 @@ final class MemoryConsortium implements Banks {
       return assertInstanceOf(Outcome.Proposal.class, outcome, outcome::toString).list();
     }
   }
+
+  /** Thrown at a hub in waves, it has another take over the run. */
+  static final class HubLost extends RuntimeException {}
 
   /** By bank, then by node. Changing it makes the next snapshot. */
   final List<List<List<LiveRows>>> data = new ArrayList<>();
@@ -148,6 +153,9 @@ final class MemoryConsortium implements Banks {
   /** Sees the number of records disclosed so far after each round. */
   ObjLongConsumer<Progress> afterRound = (_, _) -> {};
 
+  /** Sees each count of foreign points that a bank charges for. */
+  ObjLongConsumer<String> charged = (_, _) -> {};
+
   final LongAdder nodeCalls = new LongAdder();
   final LongAdder nodeBytes = new LongAdder();
 
@@ -159,6 +167,8 @@ final class MemoryConsortium implements Banks {
 
   private final List<Supplier<BankSolver>> starters = new ArrayList<>();
   private final List<BankSolver> replaced = new CopyOnWriteArrayList<>();
+  private final Multiset<Integer> ownTerms = ConcurrentHashMultiset.create();
+  private final Map<List<Integer>, Runnable> restarts = new HashMap<>();
   private final Scheduler scheduler;
   final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
   private final Map<List<Object>, List<RecordId>> logs = new ConcurrentHashMap<>();
@@ -187,7 +197,7 @@ final class MemoryConsortium implements Banks {
       List<List<LiveRows>> bank =
           Stream.<List<LiveRows>>generate(ArrayList::new).limit(nodes).toList();
       data.add(bank);
-      List<NodeSolver> solvers = new ArrayList<>();
+      List<NodeSolver> solvers = new CopyOnWriteArrayList<>();
       Machines machines = machines(b, solvers);
       for (int n = 0; n < nodes; n++) {
         var parts =
@@ -199,6 +209,8 @@ final class MemoryConsortium implements Banks {
                 machines,
                 () -> planners.get());
         solvers.add(new NodeSolver(parts, scheduler));
+        int node = n;
+        restarts.put(List.of(b, n), () -> solvers.set(node, new NodeSolver(parts, scheduler)));
       }
       ownLists.add(OwnLists.inMemory());
       String name = Generator.bankName(b);
@@ -222,6 +234,17 @@ final class MemoryConsortium implements Banks {
     term++;
   }
 
+  /** The same, while the other banks' gateways go on. */
+  synchronized void failOverAlone(int bank) {
+    ownTerms.add(bank);
+    replaced.add(gateways.set(bank, starters.get(bank).get()));
+  }
+
+  /** The node forgets its runs, and keeps its indexes and proofs. */
+  void restart(int bank, int node) {
+    restarts.get(List.of(bank, node)).run();
+  }
+
   private static List<LiveRows> transformed(List<LiveRows> pieces, Schema schema) {
     var transformer = new Transformer(schema);
     return pieces.stream()
@@ -238,7 +261,7 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public long term() {
-        return term;
+        return term + ownTerms.count(bank);
       }
 
       @Override
@@ -311,6 +334,7 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public Optional<String> chargePoints(long run, long total) {
+        charged.accept(bank, total);
         return Optional.empty();
       }
 
@@ -526,13 +550,7 @@ final class MemoryConsortium implements Banks {
                       scheduler)
                   .solve()
               : waves && question.getMethod() == Question.Method.LADDER
-                  ? new Hub(
-                          question.setRun(runs).setSnapshot(snapshot).build(),
-                          this,
-                          keeper,
-                          CompletableFuture.completedFuture(true),
-                          scheduler)
-                      .solve()
+                  ? inWaves(question.setRun(runs).setSnapshot(snapshot).build(), keeper)
                   : new RunSolver(
                           question.setRun(runs).setSnapshot(snapshot).build(),
                           this,
@@ -553,6 +571,18 @@ final class MemoryConsortium implements Banks {
       gateways.forEach(gateway -> gateway.forget(runs));
       replaced.forEach(gateway -> gateway.forget(runs));
       scorers.values().forEach(scorer -> scorer.forget(runs));
+    }
+  }
+
+  /** As in a {@link RunGroup}, a hub that has lost the run's key begins again. */
+  private Outcome inWaves(Question question, RunKeeper keeper) {
+    while (true) {
+      try {
+        return new Hub(question, this, keeper, CompletableFuture.completedFuture(true), scheduler)
+            .solve();
+      } catch (HubLost | Unavailable _) {
+        // The next one starts from nothing.
+      }
     }
   }
 }

@@ -14,4 +14,9 @@ public final class LoggedBatches {
     privacy.archive().read(0, privacy.archive().size(), batches::add);
     return batches;
   }
+
+  /** Those of one run. */
+  public static List<DisclosureBatch> of(Privacy privacy, long run) {
+    return privacy.archive().batches(run);
+  }
 }
