@@ -6,7 +6,6 @@ import aloof.model.Refusal;
 import aloof.model.Score;
 import aloof.model.TimeWindows;
 import aloof.proto.BankTally;
-import aloof.proto.PhaseTime;
 import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -35,7 +34,6 @@ import tools.jackson.core.json.JsonFactory;
  */
 public final class RunJson {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final double LEAST_UNTIMED_SECONDS = 0.25;
 
   public record Run(
       String run,
@@ -104,7 +102,8 @@ public final class RunJson {
       List<BankShare> banks,
       @JsonPropertyDescription("The cut-off after each round that had one.") List<Double> cutoffs,
       List<Rung> rungs,
-      @JsonPropertyDescription("They add up to seconds.") List<Phase> phases,
+      @JsonPropertyDescription("They add up to seconds, if a coordinator has timed all of the run.")
+          List<Phase> phases,
       @Nullable Instant snapshotAt,
       @JsonPropertyDescription("The banks that the run covers.") @Nullable List<String> members,
       @JsonPropertyDescription("That of the snapshot.") @Nullable Integer schemaVersion,
@@ -248,27 +247,12 @@ public final class RunJson {
         run.getTally().getBanksList().stream().map(RunJson::bank).toList(),
         progress.getCutoffsList(),
         progress.getRungsList().stream().map(RunJson::rung).toList(),
-        phases(run),
+        progress.getPhasesList().stream().map(p -> new Phase(p.getName(), p.getSeconds())).toList(),
         snapshot == null ? null : Instant.ofEpochMilli(snapshot.getRequestedAt()),
         snapshot == null ? null : Coverage.banks(run),
         snapshot == null ? null : Schemas.versionOf(snapshot),
         Strings.emptyToNull(lacks),
         outliers);
-  }
-
-  /**
-   * Nobody has timed all of a run that the ledger itself ended, or one from before release 0.7.0.
-   */
-  private static List<Phase> phases(RunRecord run) {
-    List<Phase> phases = new ArrayList<>();
-    for (PhaseTime time : run.getTally().getProgress().getPhasesList()) {
-      phases.add(new Phase(time.getName(), time.getSeconds()));
-    }
-    double rest = RunResult.seconds(run) - phases.stream().mapToDouble(Phase::seconds).sum();
-    if (rest >= LEAST_UNTIMED_SECONDS) {
-      phases.add(new Phase("not timed", Math.round(rest * 1000) / 1000.0));
-    }
-    return phases;
   }
 
   private static @Nullable List<String> ifAny(List<String> banks) {

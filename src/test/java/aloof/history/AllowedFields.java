@@ -13,7 +13,7 @@ final class AllowedFields {
   private static final List<String> BY_MESSAGE =
       List.of(
           // Envelopes, versions and counts.
-          "FromBank call accounts hello synced solved fault request report broken confirmed held spent",
+          "FromBank call accounts hello synced solved fault request report broken confirmed held spent times",
           "PositionMarks marks",
           "RunAccount run disclosed_records bytes_sent bytes_received declined records most_disclosed new_records from_allowance held_by_allowance next_night_at agreed shared_records",
           "BankSpending time accounts runs",
@@ -36,6 +36,10 @@ final class AllowedFields {
           "BankReply bank attempt serial candidates verdicts hopeless lacks_points survey disclose measure"
               + " certify identify vouchers done keys",
           "RungCount name settled open seconds",
+          // A bank's own times: fixed codes and means, without its machines.
+          "Times spans load pause run",
+          "PhaseSpan phase began finished",
+          "Track from to slice_millis shares",
           // What a bank's staff may ask of the coordinators.
           "LeaderRequest start watch_run result cancel runs running cut watch_snapshot snapshots"
               + " overview",

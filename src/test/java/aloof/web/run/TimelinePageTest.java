@@ -67,7 +67,6 @@ class TimelinePageTest {
         run.path("phases").valueStream().mapToDouble(p -> p.path("seconds").asDouble()).sum(),
         0.25,
         run.path("phases").toString());
-    assertFalse(names(run.path("phases")).contains("not timed"));
   }
 
   private static void awaitSeconds(long run, double seconds) {
