@@ -167,7 +167,7 @@ class Steps:
             raise TrialError(f"The load ended with {loader.returncode}: {printed}")
 
     def report(self) -> dict[str, Any]:
-        """About 3 KB a night once compressed."""
+        """Compressed, that of six nights took under 20 KB."""
         events = self.events()
         log = (self.folder / "log").read_text(errors="replace")
         warnings = re.findall(r"(?m)^\S+ \S+ ((?:WARNING|SEVERE) .{,160})", log)

@@ -1,6 +1,6 @@
 """The tables that come from the machines' own reports."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from statistics import fmean
 from typing import Any
 
@@ -50,10 +50,17 @@ def load_row(loads: dict[Report, list[dict[str, Any]]], at: float) -> list[objec
 
 
 def burden(everyone: list[Report], since: float, until: float) -> str:
+    sizes = Counter(report.bank for report in everyone if report.bank)
+    largest = max(sizes, key=sizes.__getitem__, default="")
     kinds: dict[str, list[Report]] = defaultdict(list)
     for report in everyone:
-        member = report.peak("term", since, until) > 0
-        kinds["Coordinators" if not report.bank else "Members" if member else "Others"] += [report]
+        if not report.bank:
+            kind = "Coordinators"
+        elif not report.peak("term", since, until):
+            kind = "Other nodes"
+        else:
+            kind = f"Members of {largest if report.bank == largest else 'other banks'}"
+        kinds[kind].append(report)
     rows = []
     for kind, reports in sorted(kinds.items()):
         groups = {it.bank: 0 for it in reports}

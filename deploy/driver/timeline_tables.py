@@ -36,8 +36,12 @@ def phases(runs: list[Json], asked: float) -> str:
     """Of runs in the order of their ends. A phase that they share is shown once."""
     rows: dict[tuple[str, ...], list[str]] = {}
     for run in runs:
+        loads = {phase["name"] for phase in run["timeline"]["phases"] if phase["last"] <= 0}
         for row in phase_rows(run, asked):
-            rows.setdefault(tuple(row[:2]), [run["question"], *row])
+            shared = row[0] in loads
+            rows.setdefault(
+                tuple(row[: 1 if shared else 2]), ["" if shared else run["question"], *row]
+            )
     if leader := runs[-1]["timeline"].get("coordinator"):
         rows[()] = ["", "The leading coordinator", "", "", "", *mean_shares([leader], [1])]
     head = ["List", "Phase", "Half; 90%; the last", "The last", "Why", *SHARES.values(), "For"]
