@@ -18,7 +18,8 @@ A bank of three, with a core for each node and its loader. The builds took turns
 | The peak, 779,000 rows | 7.3, 6.9 | 3.4; 2.7 | 5.1, 6.1 | 2.2; 2.0 |
 | Without standing by, 247,000 rows | 6.6, 5.6 | 4.2; 1.4 | 4.9, 6.1 | 3.7; 1.2 |
 
-Fifteen machines, three to a core, on one night each and both still over gRPC: the last load took 18.5 s and now 11.6. A loader took 2.2 CPU seconds and now 1.35, the mean node 3.1 and 2.1, and a member 4.3 and 2.9.
+Fifteen machines, three to a core, on one night each and both still over gRPC: the last load took 18.5 s in 0.6.0, and 11.6 with most of the changes below. A loader took 2.2 and 1.35 CPU seconds, the mean node 3.1 and 2.1, and a member 4.3 and 2.9.
+With the new transport and all changes below, that night took 8.0 s, and those three 1.0, 1.5 and 1.7 CPU seconds.
 
 Counts in a simulated bank, where loads end within a second of each other and a log entry takes a few milliseconds:
 
