@@ -340,6 +340,11 @@ public final class RunLimits implements DisclosureLog {
   }
 
   @Override
+  public long points(long run) {
+    return points.of(run).getPoints();
+  }
+
+  @Override
   public Optional<String> limitOnPoints(long run, long total) {
     return Optional.ofNullable(policy.get().points())
         .filter(limit -> total > points.of(run).getPoints())

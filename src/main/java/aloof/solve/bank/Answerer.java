@@ -125,7 +125,7 @@ final class Answerer {
     return new Kind(
         inquiry.getExhaustive(),
         inquiry.getClaimsCount() > 0,
-        all ? 0 : inquiry.getFirst(),
+        all ? 0 : Math.floorMod(inquiry.getFirst(), ring.size()),
         all ? ring.size() : inquiry.getLayout() == layout ? inquiry.getSections() : 0);
   }
 

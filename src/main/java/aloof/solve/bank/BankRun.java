@@ -112,7 +112,7 @@ final class BankRun {
     this.log = log;
     this.ownLists = ownLists;
     tokens = new RunTokens(log, view.machines(), question.getRun());
-    forecast = new Forecast(question, view, this::room, allowed);
+    forecast = new Forecast(question, view, new RegionEvidence(view), this::room, allowed);
     nominator =
         switch (question.getMethod()) {
           case LADDER -> new LadderNominator(view, term, forecast);

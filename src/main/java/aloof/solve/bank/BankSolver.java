@@ -31,6 +31,7 @@ public final class BankSolver {
   private final Map<Long, BankRun> runs = new HashMap<>();
   private final Map<Long, BankWaves> waves = new HashMap<>();
   private final SerialQueue logging;
+  private final Laggards laggards = new Laggards();
   private final Map<Long, Keyring> keyrings = new HashMap<>();
   private final EndedRuns ended = new EndedRuns();
 
@@ -64,7 +65,7 @@ public final class BankSolver {
             request,
             (opened, key) ->
                 request.getWaves()
-                    ? waves(question).handle(opened, key)
+                    ? waves(question, allowed).handle(opened, key)
                     : run(question, banks, allowed).handle(opened, key));
   }
 
@@ -110,7 +111,7 @@ public final class BankSolver {
   }
 
   /** An earlier term's gateway may have missed what another has logged since. */
-  private BankWaves waves(Question question) {
+  private BankWaves waves(Question question, Duration allowed) {
     long term = machines.term();
     BankWaves run;
     synchronized (this) {
@@ -119,7 +120,8 @@ public final class BankSolver {
     if (run != null && run.term >= term) {
       return run;
     }
-    var fresh = new BankWaves(question, view(question), term, log, ownLists, logging);
+    var fresh =
+        new BankWaves(question, view(question), term, log, ownLists, logging, laggards, allowed);
     synchronized (this) {
       ended.check(question.getRun());
       return waves.merge(

@@ -33,6 +33,7 @@ import aloof.solve.protocol.Rung;
 import aloof.solve.protocol.Tallies;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -63,6 +64,7 @@ final class BankWaves {
   private final HomeLadder home;
 
   private final Published published;
+  private final Forecast forecast;
   private final Chooser chooser;
   private final Gate gate;
   private final Keepsakes keepsakes;
@@ -73,6 +75,11 @@ final class BankWaves {
   private final SerialQueue turns;
 
   private volatile boolean opened;
+
+  /**
+   * Those that other gateways have answered. Nobody knows which they were, so some may count twice.
+   */
+  private volatile long earlierPoints;
 
   /** The hub's that it follows, or 0, and its last request with the reply. */
   private long attempt;
@@ -93,20 +100,29 @@ final class BankWaves {
       long term,
       DisclosureLog log,
       OwnLists ownLists,
-      SerialQueue logging) {
+      SerialQueue logging,
+      Laggards laggards,
+      Duration allowed) {
     this.question = question;
     this.view = view;
     this.term = term;
     this.log = log;
     tokens = new RunTokens(log, view.machines(), question.getRun());
-    ring = new Ring(view, term);
+    ring = new Ring(view, term, laggards);
     contenders = new Contenders(view);
     centers = new Centers(view);
     inflow = new Inflow(ring, contenders);
     published = new Published(view);
     home = new HomeLadder(view, ring, inflow, contenders, centers, published);
     gate = new Gate(view, question, log, tokens, contenders, logging);
-    chooser = new Chooser(view, question, contenders, home, gate);
+    forecast =
+        new Forecast(
+            question,
+            view,
+            new WaveEvidence(view, contenders, home, centers, published),
+            gate::room,
+            allowed);
+    chooser = new Chooser(view, question, contenders, home, gate, forecast);
     keepsakes = new Keepsakes(view, question, ring, contenders, published);
     answerer = new Answerer(view, ring, this::publish);
     certifier = new Certifier(view, question, contenders, ownLists);
@@ -151,6 +167,7 @@ final class BankWaves {
                 if (!opened) {
                   inflow.refresh();
                   var _ = gate.room();
+                  earlierPoints = log.points(question.getRun());
                   opened = true;
                 }
                 return true;
@@ -185,11 +202,13 @@ final class BankWaves {
   private BankReply.Builder inquire(Inquiries inquiries, RunKey key, BankReply.Builder reply) {
     LongPredicate charge =
         points -> {
-          log.chargePoints(question.getRun(), points)
+          log.chargePoints(question.getRun(), earlierPoints + points)
               .ifPresent(limit -> reply.setHopeless(reached(limit)));
           return reply.getHopeless().isEmpty();
         };
-    answerer.answer(inquiries, reply.getAttempt(), key, charge).ifPresent(reply::setAnswers);
+    forecast
+        .timed(() -> answerer.answer(inquiries, reply.getAttempt(), key, charge))
+        .ifPresent(reply::setAnswers);
     return reply;
   }
 
@@ -245,7 +264,8 @@ final class BankWaves {
       published.follow(request.getNews().getAttempt());
       reply.setBegin(begin(request.getBegin(), key));
     } else {
-      reply.setAdvance(advance(request, Objects.requireNonNull(key)));
+      reply.setAdvance(forecast.timed(() -> advance(request, Objects.requireNonNull(key))));
+      forecast.reason().ifPresent(reply::setHopeless);
     }
     attempt = request.getNews().getAttempt();
     serial = request.getSerial();
@@ -299,7 +319,7 @@ final class BankWaves {
         cascade != null ? cascade : new Cascade(view, question, contenders, order.getWave());
     cascade = rungs;
     if (wave != order.getWave().getNumber()) {
-      rungs.begin(start(order.getWave(), shared));
+      rungs.begin(start(order.getWave(), shared), isThorough(order.getWave()));
       wave = order.getWave().getNumber();
     }
     for (int c = 0; c < order.getClaimsCount(); c++) {
@@ -312,10 +332,21 @@ final class BankWaves {
       }
     }
     Optional<Cascade.Parcel> parcel =
-        order.getWave().getCounting() ? Optional.empty() : rungs.next().or(keepsakes::next);
+        order.getWave().getCounting()
+            ? Optional.empty()
+            : rungs
+                .next()
+                .or(
+                    () ->
+                        keepsakes.next(
+                            order.getWave().getSenders() > 0 || isThorough(order.getWave())));
     return parcel.isPresent()
         ? AdvanceReply.newBuilder().setBatch(sealed(parcel.get(), key)).build()
         : AdvanceReply.newBuilder().setReport(end(order.getWave(), shared)).build();
+  }
+
+  private static boolean isThorough(Wave order) {
+    return order.getCare() == Wave.Care.RECALLING;
   }
 
   private Batch.Builder sealed(Cascade.Parcel parcel, RunKey key) {
@@ -339,6 +370,7 @@ final class BankWaves {
       }
     } else if (order.getCare() == Wave.Care.RECALLING) {
       gate.recallAll(order);
+      keepsakes.restart();
     } else if (order.getCounting()) {
       Predicate<Contender> among =
           waitsForName(order, shared).negate().and(one -> gate.allows(one, order));
@@ -346,7 +378,7 @@ final class BankWaves {
     } else if (free) {
       chooser.release(order);
     }
-    home.finish(contenders.left.stream().filter(one -> !one.exact).toList());
+    home.finish(contenders.left, one -> !one.exact);
     double level = chooser.level(order);
     LOG.log(
         System.Logger.Level.DEBUG,

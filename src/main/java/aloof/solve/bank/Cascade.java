@@ -41,6 +41,7 @@ final class Cascade {
 
   // This wave's floor, the rung that it has reached, and what is yet to go on that.
   private double floor;
+  private boolean thorough;
   private int rung;
   private final Deque<Parcel> due = new ArrayDeque<>();
 
@@ -69,8 +70,12 @@ final class Cascade {
     one.step = Math.min(one.step, HomeLadder.READY);
   }
 
-  /** Begins a wave in which the candidates with verdicts under a bound wait. */
-  void begin(double least) {
+  /**
+   * Begins a wave in which the candidates with verdicts under a bound wait, unless all are to be
+   * scored.
+   */
+  void begin(double least, boolean all) {
+    thorough = all;
     floor = least;
     rung = 0;
     due.clear();
@@ -122,7 +127,7 @@ final class Cascade {
   }
 
   private boolean isDue(Contender one) {
-    if (!one.judged) {
+    if (!one.judged || thorough) {
       return true;
     }
     return lasting

@@ -4,15 +4,19 @@ import aloof.index.search.Ranking;
 import aloof.proto.Question;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
 import aloof.solve.protocol.Offer;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Doubles;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Chooses the records that leave a bank in a wave. For one thread at a time.
@@ -35,8 +39,23 @@ final class Chooser {
   private final Contenders contenders;
   private final HomeLadder home;
   private final Gate gate;
+  private final Forecast forecast;
 
-  Chooser(BankView view, Question question, Contenders contenders, HomeLadder home, Gate gate) {
+  // What the last count has found, in the order of leaving, and the nominees among the ready.
+  private List<Contender> counted = List.of();
+  private Nominees nominees = new Nominees(List.of(), false, 1);
+
+  /** Whether some count has found more than its wave could take, long into the run. */
+  private boolean doubts;
+
+  Chooser(
+      BankView view,
+      Question question,
+      Contenders contenders,
+      HomeLadder home,
+      Gate gate,
+      Forecast forecast) {
+    this.forecast = forecast;
     this.view = view;
     this.contenders = contenders;
     this.home = home;
@@ -71,11 +90,15 @@ final class Chooser {
    * The verdicts of the latest candidates of a kind, as shares of the bounds that they left with.
    */
   private double[] shares(Predicate<Contender> kind) {
-    return contenders.left.reversed().stream()
-        .filter(one -> one.judged && one.boundAtLeaving < Ranking.NO_BOUND && kind.test(one))
-        .limit(MEMORY)
+    return latest(kind)
         .mapToDouble(one -> one.boundAtLeaving == 0 ? 1 : one.bound / one.boundAtLeaving)
         .toArray();
+  }
+
+  private Stream<Contender> latest(Predicate<Contender> kind) {
+    return contenders.left.reversed().stream()
+        .filter(one -> one.judged && one.boundAtLeaving < Ranking.NO_BOUND && kind.test(one))
+        .limit(MEMORY);
   }
 
   /**
@@ -101,7 +124,8 @@ final class Chooser {
     int left = contenders.left.size();
     double share = wave.getWidth() * wave.getListableShare();
     double shared = Math.min(wave.getWidth(), Math.max(2 * share + 4, 4.0 * left));
-    double own = perBank == 0 ? 0 : left == 0 ? FIRST * perBank : (double) gate.credit(wave);
+    double own =
+        perBank == 0 ? 0 : wave.getRound() == 0 ? FIRST * perBank : (double) gate.credit(wave);
     return (long) Math.ceil(Doubles.max(2, shared, own) / wave.getLot());
   }
 
@@ -109,14 +133,36 @@ final class Chooser {
   WaveReport.Builder count(Wave wave, Predicate<Contender> among) {
     long wanted = width(wave);
     double floor = wave.hasGroupFloor() ? wave.getGroupFloor() : Double.POSITIVE_INFINITY;
-    ready =
+    List<Contender> ready =
         home.ready(wanted, () -> Math.max(wave.getLeast(), Math.min(floor, level(wave))), among);
-    Histogram bounds = new Histogram();
+    doubts |=
+        ready.size() == wanted && !forecast.isOrdinary(contenders.left.size(), gate.room().most());
+    // The cut-off says nothing of the pace while tight groups fill the waves. A rerun that spares
+    // the
+    // limits would keep a spot check's records back as if it needed them.
+    if (doubts
+        && !ready.isEmpty()
+        && wave.getCare() == Wave.Care.NONE
+        && 2 * ready.stream().filter(one -> goesFirst(one, wave)).count() <= ready.size()) {
+      forecast.check(wave.getSenders());
+    }
+    nominees = nominees(ready, wave);
+    List<Contender> lotted = nominees.chosen.stream().filter(isLotted()).toList();
+    Set<Contender> undrawn =
+        lotted.stream().filter(one -> !isDrawn(one, wave)).collect(Collectors.toSet());
     // The first groups may be outliers, whose members would then take the places.
-    List<Contender> counted = wave.getRound() == 0 ? ready : nominees(ready, wave).chosen;
+    counted =
+        (wave.getRound() == 0 ? ready : nominees.chosen)
+            .stream()
+                .filter(one -> !undrawn.contains(one))
+                .sorted(Comparator.comparing(one -> !goesFirst(one, wave)))
+                .toList();
+    Histogram bounds = new Histogram();
     counted.forEach(
         one -> bounds.add(goesFirst(one, wave) ? Ranking.NO_BOUND : Offer.blurred(one.bound), 1));
     return WaveReport.newBuilder()
+        .setDoubts(doubts)
+        .setLotted(lotted.size())
         .setReady(bounds.toMessage())
         .setDepth(
             ready.size() < wanted || wave.hasGroupFloor()
@@ -124,37 +170,16 @@ final class Chooser {
                 : Offer.blurred(ready.getLast().bound));
   }
 
-  private List<Contender> ready = List.of();
-
   private Nominees nominees(List<Contender> records, Wave wave) {
     return new Nominees(records, wave.getGrouped() && view.neighborhood().passesVerdictsOn(), k);
   }
 
-  /** Logs the bank's share of those that it has counted, and those for its own list. */
-  void release(Wave wave) {
-    double own = wave.getRound() == 0 ? 0 : ownLevel(wave);
-    long mostOwn = contenders.left.isEmpty() ? (long) (FIRST * perBank) : Long.MAX_VALUE;
-    UnaryOperator<List<Contender>> due =
-        records -> {
-          List<Contender> sorted =
-              records.stream().sorted(Comparator.comparing(one -> !goesFirst(one, wave))).toList();
-          long ofOwn =
-              sorted.stream().filter(one -> one.bound >= own || goesFirst(one, wave)).count();
-          return sorted.stream()
-              .limit(Math.max(wave.getMost(), perBank == 0 ? 0 : Math.min(mostOwn, ofOwn)))
-              .toList();
-        };
-    List<Contender> open =
-        ready.stream().filter(one -> one.isReady() && !contenders.isSettled(one)).toList();
-    Nominees nominees = nominees(wave.getRound() == 0 ? due.apply(open) : open, wave);
-    List<Contender> drawn =
-        due.apply(nominees.chosen).stream().filter(one -> isDrawn(one, wave)).toList();
-    gate.release(
-        nominees.elect(
-            drawn, contenders.open().filter(one -> one.isReady() && gate.allows(one, wave)), k),
-        wave);
-    nominees.release();
-    ready = List.of();
+  /** Lone records are drawn by lot too, where many of them have been their groups' only members. */
+  private Predicate<Contender> isLotted() {
+    List<Contender> lone = latest(one -> !one.isTight(k)).toList();
+    double cutoff = view.cutoff().score();
+    boolean all = 4 * lone.stream().filter(one -> one.isCenter(k, cutoff)).count() > lone.size();
+    return one -> all || one.isTight(k);
   }
 
   /** Banks' equal records must not all be drawn at once, so the bank's name counts too. */
@@ -167,5 +192,34 @@ final class Chooser {
             .hash()
             .asInt();
     return (double) Integer.toUnsignedLong(hash) < wave.getLot() * 0x1p32;
+  }
+
+  /** Logs the bank's share of those that it has counted, and those for its own list. */
+  void release(Wave wave) {
+    List<Bounded> checked = forecast.spotChecked();
+    if (!checked.isEmpty()) {
+      // Any others would leave for nothing if these bear the forecast out.
+      gate.release(
+          checked.stream().map(contenders::summon).filter(one -> !one.hasLeft()).toList(), wave);
+      return;
+    }
+    List<Contender> open =
+        counted.stream().filter(one -> one.isReady() && !contenders.isSettled(one)).toList();
+    double own = ownLevel(wave);
+    long ofOwn =
+        wave.getRound() == 0
+            ? (long) (FIRST * perBank)
+            : open.stream()
+                .filter(one -> one.bound >= own || (perBank > 0 && goesFirst(one, wave)))
+                .count();
+    Set<Contender> standing = new HashSet<>(nominees.chosen);
+    List<Contender> due =
+        open.stream().limit(Math.max(wave.getMost(), ofOwn)).filter(standing::contains).toList();
+    gate.release(
+        nominees.elect(
+            due, contenders.open().filter(one -> one.isReady() && gate.allows(one, wave)), k),
+        wave);
+    nominees.release();
+    counted = List.of();
   }
 }

@@ -76,6 +76,11 @@ final class Contender {
     this.step = step;
   }
 
+  /** One that has had no rung. */
+  Contender(Bounded record) {
+    this(record, Double.POSITIVE_INFINITY, HomeLadder.WHOLE_BANK);
+  }
+
   void lower(double value, Rung rung) {
     if (value < bound) {
       bound = value;
@@ -111,14 +116,19 @@ final class Contender {
    * k-th's distance, and none between that and a half. Merely dense data has no such gap.
    */
   boolean isTight(int k) {
+    return groupSize(k) > 1 && home[0] < patience * patience;
+  }
+
+  /** How many of its bank's records share such a group, with itself. */
+  int groupSize(int k) {
     if (home.length < k) {
-      return false;
+      return 1;
     }
     int inner = 0;
     while (home[inner] < home[k - 1] / 16) {
       inner++;
     }
-    return inner > 0 && home[inner] >= home[k - 1] / 4 && home[0] < patience * patience;
+    return home[inner] >= home[k - 1] / 4 ? inner + 1 : 1;
   }
 
   /**

@@ -65,7 +65,7 @@ final class Contenders {
     }
     Contender known = byNumber.get(number);
     if (known == null) {
-      known = new Contender(record, Double.POSITIVE_INFINITY, HomeLadder.WHOLE_BANK);
+      known = new Contender(record);
       byNumber.set(number, known);
       open.add(known);
     }

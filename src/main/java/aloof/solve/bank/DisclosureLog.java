@@ -86,6 +86,11 @@ public interface DisclosureLog {
    */
   Optional<String> chargePoints(long run, long total);
 
+  /** The highest total that the run has been charged. */
+  default long points(long run) {
+    return 0;
+  }
+
   /** The limit that {@link #chargePoints} would name just now. It charges nothing. */
   default Optional<String> limitOnPoints(long run, long total) {
     return Optional.empty();

@@ -2,16 +2,16 @@ package aloof.solve.bank;
 
 import aloof.model.Limits;
 import aloof.model.Schema;
+import aloof.model.Squares;
 import aloof.proto.Question;
+import aloof.solve.bank.Evidence.Sampled;
 import aloof.solve.proof.Reuse;
+import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Offer;
-import aloof.solve.region.GroupSearch;
-import aloof.solve.region.OpenRecord;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * up wrongly is much worse than giving up late.
  */
 final class Forecast {
-  private static final int SAMPLE = 6000;
-  private static final int PROBED_CELLS = 8;
 
   /**
    * The most that a bank discloses before it draws the sample, whose probes fetch the whole index
@@ -54,7 +52,7 @@ final class Forecast {
   private final Supplier<DisclosureLog.Room> room;
   private final Duration allowed;
   private final boolean goesOn;
-  private final List<OpenRecord> sample = new ArrayList<>();
+  private final Evidence evidence;
   private final Pace pace = new Pace();
   private final Deque<Projection.Start> starts = new ArrayDeque<>();
   private @Nullable SpotCheck spotCheck;
@@ -62,11 +60,14 @@ final class Forecast {
   private volatile @Nullable String reason;
   private long lastCap;
 
-  /** How many candidates had a verdict when the sample last met them. */
-  private int met;
-
   /** {@code allowed} is the time from the run's request to its deadline. */
-  Forecast(Question question, BankView view, Supplier<DisclosureLog.Room> room, Duration allowed) {
+  Forecast(
+      Question question,
+      BankView view,
+      Evidence evidence,
+      Supplier<DisclosureLog.Room> room,
+      Duration allowed) {
+    this.evidence = evidence;
     this.view = view;
     this.room = room;
     this.allowed = allowed;
@@ -82,7 +83,8 @@ final class Forecast {
     long cap = room.get().most();
     return cap < records
         && view.cutoff().score() > 0
-        && Projection.low(open().size()) * records > (double) cap * sample.size();
+        && Projection.low(evidence.open().size()) * records
+            > (double) cap * evidence.sample().size();
   }
 
   /** Does one of the bank's steps, and notes how long it took. */
@@ -100,7 +102,7 @@ final class Forecast {
 
   /** Looks for a {@link #reason}. Called after each pass. */
   void check(int senders) {
-    pace.observe(view.verdicts().judged(), busyNanos.get() / 1e9);
+    pace.observe(evidence.verdicts().judged(), busyNanos.get() / 1e9);
     // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
     long cap = room.get().most();
     if (cap != lastCap) {
@@ -119,20 +121,24 @@ final class Forecast {
     }
   }
 
+  boolean isOrdinary(long disclosed, long cap) {
+    return disclosed < (cap < view.listable() ? Math.min(ORDINARY, cap / 16) : ORDINARY_IF_FEW);
+  }
+
   /** Starts a spot check if the cap or the deadline looks out of reach. */
   private void lookAhead(long cap, int senders) {
     long records = view.listable();
-    long disclosed = view.verdicts().own();
-    int judged = view.verdicts().judged();
+    long disclosed = evidence.verdicts().own();
+    int judged = evidence.verdicts().judged();
     // An ordinary run ends before this, and so never pays for the sample.
-    boolean early = disclosed < (cap < records ? Math.min(ORDINARY, cap / 16) : ORDINARY_IF_FEW);
+    boolean early = isOrdinary(disclosed, cap);
 
     if (view.cutoff().score() == 0
-        || (sample.isEmpty() && early)
+        || (evidence.sample().isEmpty() && early)
         || (!starts.isEmpty() && 8L * judged <= 9L * starts.getLast().judged())) {
       return;
     }
-    List<OpenRecord> open = open();
+    List<Sampled> open = evidence.open();
     // The window is at least a third of the candidates so far.
     Projection.Start last = null;
     while (!starts.isEmpty() && 3L * starts.getFirst().judged() <= 2L * judged) {
@@ -140,23 +146,15 @@ final class Forecast {
     }
     starts.add(
         new Projection.Start(
-            open.stream()
-                .map(
-                    one ->
-                        new Projection.Open(
-                            one.point,
-                            one.bound(),
-                            one.neighbors(view.k()),
-                            one.groupSize(view.k())))
-                .toList(),
-            (double) records / Math.max(1, sample.size()),
+            open,
+            (double) records / Math.max(1, evidence.sample().size()),
             judged,
-            view.verdicts().size(),
+            evidence.verdicts().size(),
             disclosed));
     if (last == null || open.isEmpty()) {
       return;
     }
-    Projection projection = new Projection(last, view, senders);
+    Projection projection = new Projection(last, evidence.verdicts(), view, senders);
     // All of the run's time counts as still to come, so that an outage can't tip the balance.
     // An early pace is not trusted, since much of the work at home comes first.
     double inTime = disclosed * (1 + pace.mostIn(allowed.toMillis() / 1e3) / judged);
@@ -172,7 +170,7 @@ final class Forecast {
           String.format(
               Locale.ROOT,
               "About %d%% of the records of %s still look as isolated as the list's last, and %s. %s",
-              Math.ceilDiv(100 * open.size(), sample.size()),
+              Math.ceilDiv(100 * open.size(), evidence.sample().size()),
               view.bank(),
               capped
                   ? room.get().limit() + " can't settle them"
@@ -180,7 +178,12 @@ final class Forecast {
               cause(open.size()));
       spotCheck =
           new SpotCheck(
-              view, open, (budget - disclosed) / last.weight(), projection.cutoffAt(budget), words);
+              view,
+              evidence,
+              open,
+              (budget - disclosed) / last.weight(),
+              projection.cutoffAt(budget),
+              words);
     }
   }
 
@@ -189,8 +192,21 @@ final class Forecast {
    * confirms.
    */
   List<Offer> withSpotCheck(List<Offer> offers, int wanted) {
-    List<Offer> nominees = spotCheck == null ? List.of() : spotCheck.nominees();
-    return nominees.isEmpty() ? offers : nominees.stream().limit(wanted).toList();
+    List<Bounded> nominees = spotChecked();
+    return nominees.isEmpty()
+        ? offers
+        : nominees.stream()
+            .limit(wanted)
+            .map(record -> Offer.of(record, Squares.NONE, view.k()))
+            .toList();
+  }
+
+  /**
+   * The records that a spot check has yet to have scored. They have no bound, so that they go
+   * first.
+   */
+  List<Bounded> spotChecked() {
+    return spotCheck == null ? List.of() : spotCheck.nominees();
   }
 
   /**
@@ -201,9 +217,9 @@ final class Forecast {
         IntStream.range(0, view.schema().size())
             .mapToDouble(
                 f ->
-                    sample.isEmpty()
+                    evidence.sample().isEmpty()
                         ? 0
-                        : Stats.of(sample.stream().mapToDouble(record -> record.point[f]))
+                        : Stats.of(evidence.sample().stream().mapToDouble(point -> point[f]))
                             .populationVariance())
             .toArray();
     double most = Doubles.max(spreads);
@@ -211,7 +227,8 @@ final class Forecast {
     if (spreads.length == 1 || most <= 9 * others) {
       long records = view.shards().records();
       // Few enough for the default cap: the limit is at fault, not the data.
-      return open * view.listable() <= Limits.defaultDisclosureCap(records) * sample.size()
+      return open * view.listable()
+                  <= Limits.defaultDisclosureCap(records) * evidence.sample().size()
               && room.get().most() < Limits.defaultDisclosureCap(records)
           ? "The bank's auditors can raise that limit."
           : "The scores have no long tail: use features that set records apart, a smaller top or a higher cap.";
@@ -223,38 +240,5 @@ final class Forecast {
         "The feature '%s' rules the distance: a scale of about 1e%d would mend that.",
         feature.name(),
         Math.round(Math.log10(feature.scale() * Math.sqrt(most / typical))));
-  }
-
-  private void draw() {
-    List<OpenRecord> drawn = view.sample(SAMPLE, 0).stream().map(OpenRecord::new).toList();
-    findGroups(drawn);
-    view.search().widen(drawn, 0, view.shards().count(), PROBED_CELLS);
-    view.search()
-        .deepen(
-            drawn.stream().filter(record -> !view.settled(record.id, record.bound())).toList(),
-            view.search().exhaustive());
-    sample.addAll(drawn);
-  }
-
-  private void findGroups(List<OpenRecord> records) {
-    new GroupSearch(view.shards(), view.schema().size(), view.k())
-        .search(records, view.cutoff().score(), null);
-  }
-
-  private List<OpenRecord> open() {
-    int judged = view.verdicts().judged();
-    if (sample.isEmpty()) {
-      draw();
-    } else if (judged - met > view.log().window()) {
-      // It has missed some verdicts, but those of groups have left proofs in the shards.
-      findGroups(unsettled());
-    }
-    met = judged;
-    view.verdicts().meet(unsettled(), view.cutoff().score());
-    return unsettled();
-  }
-
-  private List<OpenRecord> unsettled() {
-    return sample.stream().filter(record -> !view.settled(record.id, record.bound())).toList();
   }
 }

@@ -187,7 +187,7 @@ final class Gate {
             this::isNew,
             Math.max(1, room.fresh() / SHARES));
     if (wave.getYields()) {
-      List<Contender> within = prefix(chosen, this::isNew, room.fresh() - room.most() / 2);
+      List<Contender> within = prefix(chosen, this::takesRoom, spare(room));
       withheld = within.size() < chosen.size() ? chosen.get(within.size()).bound : -1;
       chosen = within;
     }
@@ -201,6 +201,11 @@ final class Gate {
       var _ = record(due.stream().skip(logged + 1L).filter(needsRoom.negate()).toList());
     }
     return true;
+  }
+
+  /** What a list may take while an earlier one of its group is running. */
+  private static long spare(DisclosureLog.Room room) {
+    return room.again() - room.most() / 2;
   }
 
   private int record(List<Contender> records) {
@@ -234,7 +239,7 @@ final class Gate {
             .filter(
                 one -> wave.getCare() != Wave.Care.CONFINED || sentEarlier(wave).contains(one.id()))
             .filter(one -> equal.add(CandidateLog.print(one.point()), 1) < equals),
-        room().most() / 2);
+        Math.max(0, wave.getYields() ? spare(room()) : room().most() / 2));
   }
 
   /**

@@ -86,8 +86,13 @@ final class HomeLadder {
   List<Contender> ready(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
     // The floor rises with the records that turn up, so no pass goes far beyond those so far.
     double width =
-        (double) Math.min(wanted, Math.max(LEAST_BEAM, (long) WIDENING * contenders.left.size()));
-    width = contenders.left.isEmpty() ? wanted : width;
+        (double)
+            (contenders.left.isEmpty()
+                ? wanted
+                : Math.min(wanted, Math.max(LEAST_BEAM, (long) WIDENING * contenders.left.size())));
+    // For the shards, and then for each rung.
+    double[] widths = new double[1 + READY];
+    Arrays.fill(widths, width);
     while (true) {
       centers.meet(contenders.open().toList());
       published.meet(contenders.open().filter(Contender::isReady).toList());
@@ -102,8 +107,7 @@ final class HomeLadder {
       if (rest < bar || (ordered && bar >= NEARLY * rest) || inflow.isUnchecked()) {
         return best;
       }
-      pass(bar, width);
-      width *= WIDENING;
+      pass(bar, widths);
     }
   }
 
@@ -116,13 +120,19 @@ final class HomeLadder {
         .reduce(inflow.rest(), Math::max);
   }
 
-  /** A funnel: with a quarter of the sections asked, a rung takes twice as many. */
-  private void pass(double floor, double width) {
+  /**
+   * A funnel: with a quarter of the sections asked, a rung takes twice as many. Only the lowest
+   * rung that has work widens. Those above it also take all that is ahead of what waits below, and
+   * no more, since the floor may yet rise past the others.
+   */
+  private void pass(double floor, double[] widths) {
     int sections = ring.size();
     if (inflow.rest() >= floor) {
       inflow.lift(
-          floor, (int) Math.clamp(width / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM), cells());
+          floor, (int) Math.clamp(widths[0] / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM), cells());
+      widths[0] *= WIDENING;
     }
+    double below = inflow.rest();
     for (int rung = MANY_SECTIONS; rung < READY; rung++) {
       int step = rung;
       int asked =
@@ -130,19 +140,30 @@ final class HomeLadder {
               ? sections
               : step == firstStep(sections) ? HomeBounds.NEAR_SECTIONS : Math.min(sections, MANY);
       centers.meet(contenders.open().filter(one -> one.step == step).toList());
-      climb(
-          step,
-          contenders.best(
-              one -> one.step == step && one.bound >= floor,
-              (long) Math.max(LEAST_BEAM, 1.5 * width * Math.sqrt((double) sections / asked))));
+      List<Contender> waiting =
+          contenders.best(one -> one.step == step && one.bound >= floor, Long.MAX_VALUE);
+      int most =
+          (int)
+              Math.min(
+                  waiting.size(),
+                  Math.max(
+                      LEAST_BEAM, 1.5 * widths[1 + step] * Math.sqrt((double) sections / asked)));
+      while (below >= floor && most < waiting.size() && waiting.get(most).bound >= below) {
+        most++;
+      }
+      climb(step, waiting.subList(0, most));
+      if (most < waiting.size()) {
+        widths[1 + step] *= below < floor ? WIDENING : 1;
+        below = Math.max(below, waiting.get(most).bound);
+      }
     }
   }
 
-  /** Takes some records up all the rungs, whatever their bounds. */
-  void finish(List<Contender> records) {
+  /** Takes some records up all the rungs, for as long as each is due. */
+  void finish(List<Contender> records, Predicate<Contender> isDue) {
     for (int rung = MANY_SECTIONS; rung < READY; rung++) {
       int step = rung;
-      climb(step, records.stream().filter(one -> one.step == step).toList());
+      climb(step, records.stream().filter(one -> one.step == step && isDue.test(one)).toList());
     }
   }
 
@@ -192,7 +213,7 @@ final class HomeLadder {
       }
     }
     if (seated.getAdoptionsCount() > 0) {
-      var _ = ring.everywhere(ShardRequest.newBuilder().setAdopt(seated));
+      ring.tell(ShardRequest.newBuilder().setAdopt(seated));
     }
   }
 

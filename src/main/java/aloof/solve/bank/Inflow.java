@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,10 +65,8 @@ final class Inflow {
 
   /** Has each shard with bounds at or over the floor take about {@code beam} more records on. */
   void lift(double floor, int beam, int cells) {
-    List<List<Section>> near =
-        IntStream.range(0, ring.size())
-            .mapToObj(section -> ring.span(section, HomeBounds.NEAR_SECTIONS))
-            .toList();
+    List<Section> twice = ring.twice();
+    int near = Math.min(ring.size(), HomeBounds.NEAR_SECTIONS);
     ask(
         section -> rests[section] >= floor,
         section ->
@@ -77,7 +74,7 @@ final class Inflow {
                 .setFloor(floor)
                 .setBeam(beam)
                 .setCells(cells)
-                .addAllNear(near.get(section)));
+                .addAllNear(twice.subList(section, section + near)));
   }
 
   private void ask(IntPredicate chosen, IntFunction<ShardLift.Builder> order) {

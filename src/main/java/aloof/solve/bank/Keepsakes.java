@@ -44,11 +44,10 @@ final class Keepsakes {
 
   // By token.
   private final BitSet claimed = new BitSet();
+  private final BitSet weighed = new BitSet();
+  private final BitSet worthy = new BitSet();
   private final BitSet shown = new BitSet();
   private final BitSet hinted = new BitSet();
-
-  /** Those that are to be shown. */
-  private final List<Contender> accompanied = new ArrayList<>();
 
   // What the bank's own nodes are yet to get.
   private final List<Search.Query> queries = new ArrayList<>();
@@ -70,10 +69,9 @@ final class Keepsakes {
     handle = -(view.scheduler().randomLong() >>> 3);
   }
 
-  /** For a hub that knows none of the candidates. */
+  /** Has the candidates shown anew: to a hub that knows none, or with better verdicts. */
   void restart() {
     shown.clear();
-    accompanied.clear();
   }
 
   /** For records that never left. Only those that took an exact search get a proof. */
@@ -99,10 +97,10 @@ final class Keepsakes {
   }
 
   /** The next candidates whose proofs the hub is to draw up, which alone has their distances. */
-  Optional<Cascade.Parcel> next() {
+  Optional<Cascade.Parcel> next(boolean showAll) {
     double cutoff = view.cutoff().score();
     return parcel(Batch.Purpose.COVER, unclaimed(one -> one.exact && one.isCenter(k, cutoff)))
-        .or(() -> parcel(Batch.Purpose.SHOW, unshown()))
+        .or(() -> parcel(Batch.Purpose.SHOW, unshown(showAll)))
         .or(
             () ->
                 parcel(
@@ -134,16 +132,17 @@ final class Keepsakes {
     return chosen;
   }
 
-  private List<Contender> unshown() {
-    List<Contender> fresh =
+  private List<Contender> unshown(boolean all) {
+    List<Contender> unshown =
         contenders.left.stream().filter(one -> one.isAbroad() && !shown.get(one.token)).toList();
-    fresh.forEach(one -> shown.set(one.token));
-    if (!fresh.isEmpty() && view.neighborhood().passesVerdictsOn()) {
-      accompanied.addAll(withCompany(fresh));
+    List<Contender> fresh = unshown.stream().filter(one -> !weighed.get(one.token)).toList();
+    fresh.forEach(one -> weighed.set(one.token));
+    if (!all && !fresh.isEmpty() && view.neighborhood().passesVerdictsOn()) {
+      withCompany(fresh).forEach(one -> worthy.set(one.token));
     }
-    List<Contender> first = accompanied.subList(0, Math.min(batchLimit, accompanied.size()));
-    List<Contender> chosen = List.copyOf(first);
-    first.clear();
+    List<Contender> chosen =
+        unshown.stream().filter(one -> all || worthy.get(one.token)).limit(batchLimit).toList();
+    chosen.forEach(one -> shown.set(one.token));
     return chosen;
   }
 

@@ -3,7 +3,8 @@ package aloof.solve.bank;
 import aloof.kernel.FilteredPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
-import aloof.solve.region.JudgedCandidates;
+import aloof.solve.bank.Evidence.Sampled;
+import aloof.solve.protocol.Judged;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,29 +21,22 @@ import java.util.stream.IntStream;
  */
 final class Projection {
   /**
-   * A sampled record that was open when the window began, and its nearest squares at that time.
-   *
-   * @param group how many of the bank's records are in its tight group, or 1
-   */
-  record Open(double[] point, double bound, double[] neighbors, int group) {}
-
-  /**
    * A window's beginning: the sample's open records, how many of the bank's records each stands
    * for, and the number of candidates so far.
    *
-   * @param next the next verdict's number in the {@link JudgedCandidates}
+   * @param next the next verdict's number in the {@link Judged}
    * @param own how many of those candidates were the bank's
    */
-  record Start(List<Open> open, double weight, int judged, int next, long own) {}
+  record Start(List<Sampled> open, double weight, int judged, int next, long own) {}
 
   /** What the window did for a record: its nearer foreign squares, and its triangle bounds. */
   private final class Helped implements FilteredPoints.Query {
-    final Open record;
+    final Sampled record;
     final Squares.Smallest nearer = new Squares.Smallest(k, Squares.NONE);
     final Squares.Smallest triangles = new Squares.Smallest(MOST_TRIANGLES, Squares.NONE);
-    private final JudgedCandidates judged;
+    private final Judged judged;
 
-    Helped(Open record, JudgedCandidates judged) {
+    Helped(Sampled record, Judged judged) {
       this.record = record;
       this.judged = judged;
     }
@@ -95,8 +89,7 @@ final class Projection {
   private final double windowsPerRecord;
 
   /** {@code senders} is how many banks have sent candidates. */
-  Projection(Start start, BankView view, int senders) {
-    JudgedCandidates judged = view.verdicts();
+  Projection(Start start, Judged judged, BankView view, int senders) {
     // If some are dropped, the rest of the window shows what each candidate does.
     int from = Math.max(start.next(), judged.first());
     int end = judged.size();
@@ -109,7 +102,7 @@ final class Projection {
     windowsPerRecord = windowsPerRecord(judged, from, end, senders - 1);
     helped =
         start.open().stream()
-            .sorted(Comparator.comparingDouble(Open::bound))
+            .sorted(Comparator.comparingDouble(Sampled::bound))
             .map(record -> new Helped(record, judged))
             .toList();
     List<List<Helped>> parts = Lists.partition(helped, 64);
@@ -126,7 +119,7 @@ final class Projection {
    * keep step. It is infinite while they have sent too few to tell what theirs will do, as when a
    * tiny bank goes first.
    */
-  private static double windowsPerRecord(JudgedCandidates judged, int from, int end, int others) {
+  private static double windowsPerRecord(Judged judged, int from, int end, int others) {
     long own = judged.own();
     long ownRecent = IntStream.range(from, end).filter(judged::isOwn).count();
     if (others <= 0 || ownRecent == 0 || end - from - ownRecent < FEW) {
@@ -160,7 +153,7 @@ final class Projection {
    * One nominee settles a whole tight group, and any bank may send it. The window can't show that
    * while lone records go first.
    */
-  private double disclosures(List<Open> open) {
+  private double disclosures(List<Sampled> open) {
     return open.stream()
         .mapToDouble(one -> one.group() == 1 ? 1 : 1.0 / one.group() / senders)
         .sum();
@@ -189,13 +182,13 @@ final class Projection {
   }
 
   /** The records that so many windows of foreign neighbors leave over the cut-off. */
-  private List<Open> stillOpen(List<Helped> open, double windows, double cutoff) {
+  private List<Sampled> stillOpen(List<Helped> open, double windows, double cutoff) {
     long met = open.stream().mapToLong(one -> one.nearer.list().length).sum();
     if (windows * high(met) >= (double) k * open.size() && met < FEW) {
       return List.of();
     }
     double repeats = windows * high(met) / Math.max(1, met);
-    List<Open> still = new ArrayList<>();
+    List<Sampled> still = new ArrayList<>();
     int pools = Math.max(1, open.size() / POOL);
     for (List<Helped> pool : Lists.partition(open, Math.ceilDiv(open.size(), pools))) {
       double[] squares =

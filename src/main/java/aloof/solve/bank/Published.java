@@ -6,18 +6,21 @@ import aloof.model.Squares;
 import aloof.proto.Citation;
 import aloof.solve.proof.Rings;
 import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Judged;
 import aloof.solve.protocol.Rung;
 import aloof.solve.region.Triangle;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongHashSet;
 
@@ -27,7 +30,7 @@ import org.apache.lucene.internal.hppc.LongHashSet;
  * Triangle} bound. It keeps a window of the newest. Any thread may add, and one at a time does the
  * rest.
  */
-final class Published {
+final class Published implements Judged {
   /** Records that pass over the candidates together. */
   private static final int BATCH = 256;
 
@@ -50,10 +53,11 @@ final class Published {
   private final LongArrayList handles = new LongArrayList();
 
   private final LongHashSet counted = new LongHashSet();
+  private final BitSet own = new BitSet();
   private long attempt;
 
   /** The first place of this attempt. Those before it may be the same records. */
-  private int first;
+  private int since;
 
   Published(BankView view) {
     this.view = view;
@@ -61,29 +65,80 @@ final class Published {
   }
 
   void add(Shown shown) {
-    if (view.neighborhood().passesVerdictsOn()) {
-      coming.add(shown);
-    }
+    coming.add(shown);
   }
 
   /** From now on, only this hub's candidates are neighbors. */
   void follow(long hub) {
     if (hub != attempt) {
       attempt = hub;
-      first = points.size();
+      since = points.size();
       counted.clear();
     }
   }
 
-  private void catchUp() {
+  void catchUp() {
     for (Shown shown = coming.poll(); shown != null; shown = coming.poll()) {
       boolean neighbor =
           view.neighborhood().holdsAll() && shown.attempt == attempt && counted.add(shown.handle);
+      own.set(points.size(), shown.handle == 0);
       points.add(shown.point);
       bounds.add(shown.bound);
       handles.add(neighbor ? shown.handle : 0);
     }
     points.dropBefore(points.size() - CandidateLog.window(view.schema().size()));
+  }
+
+  @Override
+  public int first() {
+    return points.firstKept();
+  }
+
+  @Override
+  public int size() {
+    return points.size();
+  }
+
+  @Override
+  public int judged() {
+    return size();
+  }
+
+  @Override
+  public int own() {
+    return own.cardinality();
+  }
+
+  @Override
+  public DoubleStream bounds() {
+    return bounds.stream().mapToDouble(bound -> bound);
+  }
+
+  @Override
+  public FilteredPoints points() {
+    return points;
+  }
+
+  @Override
+  public double bound(int verdict) {
+    return bounds.get(verdict);
+  }
+
+  @Override
+  public boolean isOwn(int verdict) {
+    return own.get(verdict);
+  }
+
+  @Override
+  public boolean isNeighbor(int verdict) {
+    return verdict >= since && handles.get(verdict) != 0;
+  }
+
+  @Override
+  public double triangle(int verdict, double[] point, double square) {
+    return view.neighborhood().passesVerdictsOn()
+        ? Triangle.bound(point, points.point(verdict), square, bound(verdict), k)
+        : Double.POSITIVE_INFINITY;
   }
 
   private void search(List<? extends FilteredPoints.Query> queries, int from) {
@@ -99,7 +154,7 @@ final class Published {
   void meet(List<Contender> records) {
     catchUp();
     records.stream()
-        .filter(one -> one.seen < points.size())
+        .filter(one -> one.seen < points.size() && view.neighborhood().passesVerdictsOn())
         .collect(Collectors.groupingBy(one -> one.seen, TreeMap::new, Collectors.toList()))
         .forEach(
             (seen, alike) -> {
@@ -116,7 +171,7 @@ final class Published {
 
     Meeting(Contender one) {
       this.one = one;
-      foreign = new Squares.Smallest(k, one.seen <= first ? Squares.NONE : one.foreign);
+      foreign = new Squares.Smallest(k, one.seen <= since ? Squares.NONE : one.foreign);
       radius = Squares.radius(one.neighbors(k), k);
     }
 
@@ -134,12 +189,10 @@ final class Published {
 
     @Override
     public void visit(int place, double square) {
-      if (place >= first && handles.get(place) != 0) {
+      if (isNeighbor(place)) {
         foreign.add(square);
       }
-      one.lower(
-          Triangle.bound(one.point, points.point(place), square, bounds.get(place), k),
-          Rung.TRIANGLE);
+      one.lower(triangle(place, one.point, square), Rung.TRIANGLE);
     }
 
     void end() {
@@ -152,7 +205,7 @@ final class Published {
   /** For each record, the other banks' candidates nearest to it, with some to spare. */
   List<Citation> cite(List<Contender> records) {
     List<Citing> all = records.stream().map(Citing::new).toList();
-    search(all, first);
+    search(all, since);
     return all.stream()
         .map(Citing::toMessage)
         .filter(cited -> cited.getHandlesCount() > 0)

@@ -33,6 +33,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A bank's sections in their fixed order, and the steps that go to many of them. The gateway sends
@@ -50,6 +51,7 @@ final class Ring {
 
   private final BankView view;
   private final long term;
+  private final Laggards laggards;
   private final Spread spread;
   private final AtomicInteger turn = new AtomicInteger();
 
@@ -57,7 +59,8 @@ final class Ring {
   private final List<Section> sections;
   private final long[] records;
 
-  Ring(BankView view, long term) {
+  Ring(BankView view, long term, Laggards laggards) {
+    this.laggards = laggards;
     this.view = view;
     this.term = term;
     spread = new Spread(view.machines(), view.scheduler());
@@ -79,11 +82,22 @@ final class Ring {
     return hasher.hash().asLong();
   }
 
-  /** So many sections from one on, around the ring. */
-  synchronized List<Section> span(int first, int count) {
-    return IntStream.range(0, Math.min(count, size()))
-        .mapToObj(i -> sections.get((first + i) % size()))
-        .toList();
+  /** All sections twice, so that any span around the ring is a part of the list. */
+  synchronized List<Section> twice() {
+    Set<String> slowest = laggards.slowest(size());
+    List<Section> once =
+        sections.stream()
+            .map(
+                section ->
+                    slowest.contains(node(section))
+                        ? section.toBuilder().setLagging(true).build()
+                        : section)
+            .toList();
+    return Stream.concat(once.stream(), once.stream()).toList();
+  }
+
+  private static String node(Section section) {
+    return section.getHoldersCount() == 0 ? "" : section.getHolders(0).getNode();
   }
 
   /** Asks some sections directly, for as long as it takes. The others get no replies. */
@@ -140,12 +154,21 @@ final class Ring {
     return all;
   }
 
+  /** Sends all sections a step that saves work if they take it, and doesn't wait. */
+  void tell(ShardRequest.Builder step) {
+    var _ =
+        spread.send(
+            view.shards().header(step).build(),
+            twice().stream().skip(anywhere()).limit(size()).filter(this::isFit).toList());
+  }
+
   /** The merged replies of those of some sections that answer. It names the rest as missed. */
   private ShardReply within(ShardRequest request, int first, int count) {
     while (true) {
       check();
       Map<Boolean, List<Section>> byHealth =
-          span(first, count).stream().collect(Collectors.partitioningBy(this::isFit));
+          twice().subList(first, first + Math.min(count, size())).stream()
+              .collect(Collectors.partitioningBy(this::isFit));
       List<Section> fit = byHealth.getOrDefault(true, List.of());
       CompletableFuture<ShardReply> reply = spread.send(request, fit);
       if (isAnswered(reply, fit)) {
@@ -153,7 +176,18 @@ final class Ring {
             ShardReply.newBuilder()
                 .addAllMissed(
                     Lists.transform(byHealth.getOrDefault(false, List.of()), Section::getNumber));
-        return Spread.merge(request, List.of(Nodes.reply(reply, view.scheduler()), left.build()));
+        ShardReply reached = Nodes.reply(reply, view.scheduler());
+        if (request.hasSearch()) {
+          laggards.observe(
+              fit.stream()
+                  .filter(section -> reached.containsWaits(section.getNumber()))
+                  .collect(
+                      Collectors.toMap(
+                          Ring::node,
+                          section -> reached.getWaitsOrThrow(section.getNumber()),
+                          Math::max)));
+        }
+        return Spread.merge(request, List.of(reached, left.build()));
       }
     }
   }

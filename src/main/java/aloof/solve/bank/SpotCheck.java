@@ -1,9 +1,8 @@
 package aloof.solve.bank;
 
-import aloof.model.Squares;
+import aloof.model.Entry;
+import aloof.solve.bank.Evidence.Sampled;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Offer;
-import aloof.solve.region.OpenRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,39 +20,45 @@ final class SpotCheck {
   final String reason;
 
   private final BankView view;
+  private final Evidence evidence;
   private final double cutoff;
-  private final List<OpenRecord> chosen;
+  private final List<Sampled> chosen;
 
   /**
    * Chooses evenly among the {@code due} best of the open records, those that the budget would
    * reach. {@code cutoff} is the highest that the forecast allowed for.
    */
-  SpotCheck(BankView view, List<OpenRecord> open, double due, double cutoff, String reason) {
+  SpotCheck(
+      BankView view,
+      Evidence evidence,
+      List<Sampled> open,
+      double due,
+      double cutoff,
+      String reason) {
     this.view = view;
+    this.evidence = evidence;
     this.cutoff = cutoff;
     this.reason = reason;
-    List<OpenRecord> best =
+    List<Sampled> best =
         open.stream()
-            .sorted(Comparator.comparingDouble(OpenRecord::bound).reversed())
+            .sorted(Comparator.comparingDouble(Sampled::bound).reversed())
             .limit((long) Math.max(SIZE, due))
             .toList();
     int size = Math.min(SIZE, best.size());
     chosen = IntStream.range(0, size).mapToObj(i -> best.get(i * best.size() / size)).toList();
   }
 
-  private Stream<OpenRecord> waiting() {
-    return chosen.stream().filter(record -> !view.settled(record.id, record.bound()));
+  private Stream<Sampled> waiting() {
+    return chosen.stream()
+        .filter(
+            record ->
+                evidence.verdict(record.id()).isEmpty()
+                    && !view.cutoff().settles(new Entry(view.bank(), record.id(), record.bound())));
   }
 
-  /** The records still to be scored. They are offered without a bound, so that they go first. */
-  List<Offer> nominees() {
+  List<Bounded> nominees() {
     return waiting()
-        .map(
-            record ->
-                Offer.of(
-                    new Bounded(record.id, record.point, Double.POSITIVE_INFINITY),
-                    Squares.NONE,
-                    view.k()))
+        .map(record -> new Bounded(record.id(), record.point(), Double.POSITIVE_INFINITY))
         .toList();
   }
 
@@ -65,7 +70,7 @@ final class SpotCheck {
   boolean confirms() {
     return view.cutoff().score() <= cutoff
         && chosen.stream()
-                .filter(record -> view.verdicts().on(record.id).orElse(0) > cutoff)
+                .filter(record -> evidence.verdict(record.id()).orElse(0) > cutoff)
                 .count()
             <= 1;
   }

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's calls to the banks. Each is repeated until it has exactly one reply, and the run's key
@@ -36,6 +38,7 @@ final class Calls {
 
   private final AtomicLong serial = new AtomicLong();
   private final SerialQueue handovers;
+  private final AtomicReference<@Nullable String> hopeless = new AtomicReference<>();
 
   // Guarded by this.
   private final KeyRelay keys;
@@ -50,6 +53,11 @@ final class Calls {
     attempt = scheduler.randomLong() | 1;
     keys = new KeyRelay(names.size(), Math.floorMod(attempt >> 1, names.size()));
     handovers = new SerialQueue(scheduler);
+  }
+
+  /** Why a bank can't go on, once one has said so. That call has then failed. */
+  Optional<String> hopeless() {
+    return Optional.ofNullable(hopeless.get());
   }
 
   /** The banks that owe a reply. */
@@ -144,7 +152,8 @@ final class Calls {
       return Optional.empty();
     }
     if (!reply.getHopeless().isEmpty()) {
-      throw new Exchange.Stop(new Outcome.OutOfReach(reply.getHopeless()));
+      hopeless.compareAndSet(null, reply.getHopeless());
+      throw new Unavailable("A bank can't go on.");
     }
     return Optional.of(reply);
   }

@@ -4,6 +4,7 @@ import aloof.model.Entry;
 import aloof.model.Neighborhood;
 import aloof.model.RecordId;
 import aloof.model.Score;
+import aloof.model.Unavailable;
 import aloof.proto.Advance;
 import aloof.proto.AdvanceReply;
 import aloof.proto.BankRequest;
@@ -78,7 +79,7 @@ public final class Hub {
   private final Calls calls;
   private final Standings standings;
   private final Set<Standings.Scored> admitted = new HashSet<>();
-  private final Pace pace;
+  private final Sizer sizer;
   private final Optional<Precedent> precedent;
   private final Thrift thrift;
   private final Progress.Builder progress = Progress.newBuilder();
@@ -104,12 +105,15 @@ public final class Hub {
     this.scheduler = new RunScheduler(scheduler);
     calls = new Calls(question, sites, keeper.clock(), this.scheduler);
     standings = new Standings(question.getTop(), calls.names, this::identify);
-    pace = new Pace(question, calls.names.size());
+    sizer = new Sizer(question, calls.names.size());
     precedent = keeper.precedent();
     thrift = new Thrift(question, precedent.map(Precedent::question));
   }
 
-  /** Blocks until the run ends. Throws a refusal if there are too few records. */
+  /**
+   * Blocks until the run ends. Throws a refusal if there are too few records, and {@link
+   * Unavailable} if it must begin again.
+   */
   public Outcome solve() {
     progress.setRound(keeper.round());
     try {
@@ -117,8 +121,14 @@ public final class Hub {
       Outcome outcome = climb();
       report(List.of());
       return outcome;
-    } catch (Exchange.Stop stop) {
-      return stop.outcome;
+    } catch (Unavailable e) {
+      if (calls.hopeless().isEmpty() && !keeper.stopped()) {
+        throw e;
+      }
+      return calls
+          .hopeless()
+          .<Outcome>map(Outcome.OutOfReach::new)
+          .orElseGet(() -> new Outcome.Stopped(calls.awaited()));
     } finally {
       scheduler.end();
     }
@@ -187,7 +197,8 @@ public final class Hub {
       keeper.clock().enter(Phase.LAST_CANDIDATES);
       Wave.Builder first = order().setReleased(true);
       recall.ifPresent(first::setRecall);
-      var _ = take(send(first, _ -> 0), 0);
+      var _ =
+          take(send(first, _ -> 0), recall.isPresent() ? 0 : (int) total(BeginReply::getLogged));
     }
     for (int idle = 0; ; ) {
       EntryMessage before = standings.cutoff();
@@ -213,16 +224,26 @@ public final class Hub {
 
   private Wave.Builder order() {
     var wave =
-        Wave.newBuilder().setRecords(progress.getRecords()).setYields(!earlierLists.isDone());
-    return pace.guide(thrift.guide(wave), question.getTop() - standings.size());
+        Wave.newBuilder()
+            .setSenders(senders())
+            .setRecords(progress.getRecords())
+            .setYields(!earlierLists.isDone());
+    return sizer.guide(thrift.guide(wave), question.getTop() - standings.size());
   }
 
   /** The banks first count the records that they have ready, and then send the highest of all. */
   private List<WaveReport> wave(Wave.Builder wave) {
     keeper.clock().enter(Phase.BOUNDS);
-    int[] shares = pace.divide(wave, send(wave.clone().setCounting(true), _ -> 0));
+    List<WaveReport> counts = send(wave.clone().setCounting(true), _ -> 0);
+    int[] shares = sizer.divide(wave, counts);
+
+    wave.setSenders(senders());
     keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
     return send(wave, bank -> shares[bank]);
+  }
+
+  private int senders() {
+    return sizer.isDoubted() ? (int) count(broker -> Math.min(1, broker.candidates())) : 0;
   }
 
   /** Ends the run if a bank's limit keeps it from going on, and nothing else is left to try. */
@@ -299,7 +320,7 @@ public final class Hub {
    * Takes in the end of a wave in which so many records left, and says whether it told anything.
    */
   private boolean take(List<WaveReport> reports, int left) {
-    pace.review(reports, left);
+    sizer.review(reports, left);
     EntryMessage before = standings.cutoff();
     List<Standings.Scored> fresh = new ArrayList<>();
     for (int bank = 0; bank < reports.size(); bank++) {
@@ -419,10 +440,9 @@ public final class Hub {
 
   private void await(CompletableFuture<?> end) {
     do {
-      List<String> awaited = calls.awaited();
-      report(awaited);
+      report(calls.awaited());
       if (keeper.stopped()) {
-        throw new Exchange.Stop(new Outcome.Stopped(awaited));
+        throw new Unavailable("The run has stopped.");
       }
     } while (!scheduler.await(end, POLL));
   }

@@ -30,6 +30,9 @@ final class Lots {
   /** Until verdicts have shown otherwise, any neighbors may be such a group. */
   private boolean grouped = true;
 
+  /** How many nominees the last lot was drawn from. */
+  private long nominees;
+
   Lots(int banks, int places) {
     this.banks = banks;
     handful = 4 + places / 16;
@@ -37,23 +40,23 @@ final class Lots {
 
   Wave.Builder guide(Wave.Builder wave) {
     wave.setGrouped(grouped).setLot(share);
-    return grouped && floor < Double.POSITIVE_INFINITY
-        ? wave.setGroupFloor(floor)
-        : wave.clearGroupFloor();
+    return floor < Double.POSITIVE_INFINITY ? wave.setGroupFloor(floor) : wave;
+  }
+
+  void count(long lotted) {
+    nominees = lotted;
   }
 
   /** Takes in what a bank has seen of a wave in which so many records left all banks. */
   void review(Crowding last, int left) {
-    if (left > 0) {
-      grouped = FEW * last.getCenters() > left;
-      double repeats = (double) last.getRepeats() / Math.max(1, left - last.getRepeats());
-      share = Math.clamp(share * Math.min(2, REPEATS / repeats), 1.0 / FEW / banks, 1);
-      floor = grouped ? Math.min(floor, STRIDE * last.getBound()) : floor;
+    if (FEW * last.getCenters() > left) {
+      floor = Math.min(floor, STRIDE * last.getBound());
     }
-  }
-
-  /** The share that leaves of so many nominees. */
-  double shareOf(double nominees) {
-    return Math.min(1, Math.max(share, handful / Math.max(1, nominees)));
+    // Lone records may fill a wave between two that groups fill.
+    grouped = floor < Double.POSITIVE_INFINITY || (grouped && left == 0);
+    double repeats =
+        (double) last.getRepeats() / Math.max(1, last.getCenters() - last.getRepeats());
+    double least = Math.max(1.0 / FEW / banks, (double) handful / Math.max(handful, nominees));
+    share = grouped ? Math.clamp(share * Math.min(2, REPEATS / repeats), least, 1) : 1;
   }
 }

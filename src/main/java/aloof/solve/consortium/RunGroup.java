@@ -23,8 +23,8 @@ public final class RunGroup {
 
   /**
    * The system property by which a coordinator solves the ladder's runs in waves, side by side.
-   * That takes fewer rounds and bytes. It is off until the waves forecast a hopeless run, and let
-   * as few records out on all data: journal/waves.md.
+   * That takes fewer rounds and bytes. It is off until the waves let as few records out on all
+   * data: journal/waves.md.
    */
   public static final String WAVES = "aloof.waves";
 

@@ -8,6 +8,7 @@ import aloof.model.Squares;
 import aloof.proto.Citation;
 import aloof.solve.proof.Rings;
 import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Judged;
 import aloof.solve.protocol.NearPoints;
 import aloof.task.Scheduler;
 import com.google.common.collect.Comparators;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * record's bound in two ways: as a further neighbor if it is another bank's, and by the {@link
  * Triangle} bound. Like the log, it keeps only a window of the newest. For one thread at a time.
  */
-public final class JudgedCandidates {
+public final class JudgedCandidates implements Judged {
   /** Verdicts that a record meets before it is asked whether it still needs more. */
   private static final int PORTION = 8192;
 
@@ -122,27 +123,27 @@ public final class JudgedCandidates {
     }
   }
 
-  /** The end of the numbers so far. */
+  @Override
   public int size() {
     return places.size();
   }
 
-  /** The first number that is still in the window. */
+  @Override
   public int first() {
     return first;
   }
 
-  /** How many candidates have a verdict, with the dropped ones. */
+  @Override
   public int judged() {
     return judged.cardinality();
   }
 
-  /** How many of those are the bank's own. */
+  @Override
   public int own() {
     return own;
   }
 
-  /** The verdicts of all that have one. */
+  @Override
   public DoubleStream bounds() {
     return judged.stream().mapToDouble(log::bound);
   }
@@ -170,26 +171,27 @@ public final class JudgedCandidates {
         + (long) GROUP_BYTES * groups.size();
   }
 
-  /** Each verdict's candidate, from {@link #first} on. */
+  @Override
   public FilteredPoints points() {
     return points;
   }
 
+  @Override
   public double bound(int verdict) {
     return log.bound(places.get(verdict));
   }
 
+  @Override
   public boolean isOwn(int verdict) {
     return log.get(places.get(verdict)).own();
   }
 
+  @Override
   public boolean isNeighbor(int verdict) {
     return neighbors.get(verdict);
   }
 
-  /**
-   * The triangle bound that a verdict gives a point at this squared distance from its candidate.
-   */
+  @Override
   public double triangle(int verdict, double[] point, double square) {
     return neighborhood.passesVerdictsOn()
         ? Triangle.bound(point, points.point(verdict), square, bound(verdict), k)

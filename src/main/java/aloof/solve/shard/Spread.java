@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Takes one step to a span of a bank's sections, and merges their replies.
@@ -38,8 +39,8 @@ import java.util.function.Function;
 public final class Spread {
   static final int WAYS = 4;
 
-  /** A probe waits for each level of the tree this long, or twice as long as its own part took. */
-  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
+  /** A probe waits for each level of the tree this long, or as long as its own part took. */
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
 
   private record Branch(List<Section> span, CompletableFuture<ShardReply> reply) {}
 
@@ -57,13 +58,19 @@ public final class Spread {
       return CompletableFuture.completedFuture(ShardReply.getDefaultInstance());
     }
     Section head = span.getFirst();
+    Supplier<CompletableFuture<ShardReply>> without =
+        () ->
+            send(step, span.subList(1, span.size()))
+                .thenApply(rest -> rest.toBuilder().addMissed(head.getNumber()).build());
+    if (head.getLagging() && isProbe(step)) {
+      return without.get();
+    }
     return nodes
         .call(head.getHolders(0).getNode(), step.toBuilder().addAllSpan(span).build())
         .exceptionallyCompose(
             failure ->
                 Throwables.getCausalChain(failure).stream().anyMatch(Unavailable.class::isInstance)
-                    ? send(step, span.subList(1, span.size()))
-                        .thenApply(rest -> rest.toBuilder().addMissed(head.getNumber()).build())
+                    ? without.get()
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -79,16 +86,25 @@ public final class Spread {
     List<ShardReply> replies = new ArrayList<>();
     if (from == 0) {
       replies.add(answer(step, span.getFirst(), own));
+      replies.add(waited(span.getFirst(), start));
     }
-    long patience = Math.max(LEAST_PATIENCE.toNanos(), 2 * (scheduler.nanos() - start));
+    long patience = Math.max(LEAST_PATIENCE.toNanos(), scheduler.nanos() - start);
     for (Branch branch : branches) {
-      long left = start + levels(branch.span.size()) * patience - scheduler.nanos();
+      long left = start + (1 + levels(branch.span.size())) * patience - scheduler.nanos();
       replies.add(
           !isProbe(step) || scheduler.await(branch.reply, Duration.ofNanos(Math.max(0, left)))
               ? Nodes.reply(branch.reply, scheduler)
-              : missing(branch.span));
+              : missing(branch.span).toBuilder()
+                  .mergeFrom(waited(branch.span.getFirst(), start))
+                  .build());
     }
     return merge(step, replies);
+  }
+
+  private ShardReply waited(Section section, long since) {
+    return ShardReply.newBuilder()
+        .putWaits(section.getNumber(), (scheduler.nanos() - since) / 1000)
+        .build();
   }
 
   /** The longest go first, since they have the farthest to go. */
@@ -139,12 +155,16 @@ public final class Spread {
     for (ShardReply reply : replies) {
       merged
           .setRecords(merged.getRecords() + reply.getRecords())
-          .addAllMissed(reply.getMissedList());
+          .addAllMissed(reply.getMissedList())
+          .putAllWaits(reply.getWaitsMap());
     }
     if (step.hasVouch()) {
       merged.setVouchers(
           WitnessCounts.sum(
-              Lists.transform(replies, ShardReply::getVouchers),
+              replies.stream()
+                  .filter(ShardReply::hasVouchers)
+                  .map(ShardReply::getVouchers)
+                  .toList(),
               step.getQuestion().getNeighbors()));
     } else if (step.hasSearch() && step.getSearch().getClaimsCount() == 0) {
       SearchKind kind = step.getSearch().getKind();

@@ -16,7 +16,7 @@ import java.util.function.DoubleToLongFunction;
 import java.util.function.DoubleUnaryOperator;
 
 /** How many records leave for the shared list in each wave, and from which banks. */
-final class Pace {
+final class Sizer {
   /** A wave has at most this many times the records of all before it. */
   private static final int GROWTH = 4;
 
@@ -25,6 +25,9 @@ final class Pace {
    * next.
    */
   private static final int DENSE_GROWTH = 1;
+
+  /** The same once a bank forecasts, which it can only do between two waves. */
+  private static final double DOUBTED_GROWTH = 0.5;
 
   /** A bank that has counted only its highest may have many more nearly as high. */
   private static final double NEARLY = 0.8;
@@ -36,9 +39,10 @@ final class Pace {
   private int round;
 
   private long sent;
+  private boolean doubted;
   private double level;
 
-  Pace(Question question, int banks) {
+  Sizer(Question question, int banks) {
     this.question = question;
     lots = new Lots(banks, question.getTop() + banks * question.getPerBank());
   }
@@ -50,18 +54,23 @@ final class Pace {
     return lots.guide(wave)
         .setMissing(missing)
         .setWidth(
-            (int) Math.max(least, (Reuse.servesAgain(question) ? DENSE_GROWTH : GROWTH) * sent))
+            (int)
+                Math.max(
+                    least,
+                    (doubted ? DOUBTED_GROWTH : Reuse.servesAgain(question) ? DENSE_GROWTH : GROWTH)
+                        * (double) sent))
         .setRound(round)
         .setLevel(level);
   }
 
   /**
-   * Takes in the banks' counts, sets the wave's level and lot, and returns how many of its ready
-   * records each bank sends. The highest bounds of all go first, and a tie in proportion.
+   * Takes in the banks' counts, sets the wave's level, and returns how many of its ready records
+   * each bank sends. The highest bounds of all go first, and a tie in proportion.
    */
   int[] divide(Wave.Builder wave, List<WaveReport> counts) {
+    doubted |= counts.stream().anyMatch(WaveReport::getDoubts);
     wave.setLevel(level(counts));
-    double width = wave.getWidth() / wave.getLot();
+    double width = wave.getWidth();
     List<DoubleToLongFunction> ready =
         counts.stream().map(report -> Histogram.from(report.getReady())).toList();
     DoubleUnaryOperator all =
@@ -76,7 +85,7 @@ final class Pace {
     double sure = all.applyAsDouble(above);
     double tied = all.applyAsDouble(least) - sure;
     double portion = tied == 0 ? 0 : Math.min(1, (width - sure) / tied);
-    wave.setLot(lots.shareOf(all.applyAsDouble(question.getPerBank() > 0 ? 0 : least)));
+    lots.count(counts.stream().mapToLong(WaveReport::getLotted).sum());
     return ready.stream()
         .mapToInt(
             bank -> {
@@ -84,6 +93,11 @@ final class Pace {
               return (int) (over + Math.ceil(portion * (double) (bank.applyAsLong(least) - over)));
             })
         .toArray();
+  }
+
+  /** Whether a bank has begun to forecast. */
+  boolean isDoubted() {
+    return doubted;
   }
 
   private double level(List<WaveReport> reports) {

@@ -1,0 +1,34 @@
+package aloof.solve.bank;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LaggardsTest {
+  private final Laggards laggards = new Laggards();
+
+  private void search(IntToLongFunction micros) {
+    laggards.observe(
+        IntStream.range(0, 20)
+            .boxed()
+            .collect(Collectors.toMap(node -> "n" + node, micros::applyAsLong)));
+  }
+
+  @Test
+  void theyAreTheSlowestTenthAtMostAndOnlyWhileTheyLag() {
+    search(node -> node < 3 ? 200_000L * (node + 1) : 100_000);
+    assertEquals(Set.of("n1", "n2"), laggards.slowest(20));
+    IntStream.range(0, 10).forEach(_ -> search(node -> 100_000 + 1000L * node));
+    assertEquals(Set.of(), laggards.slowest(20));
+  }
+
+  @Test
+  void aShortSearchShowsNone() {
+    search(node -> node == 0 ? 40_000 : 1000);
+    assertEquals(Set.of(), laggards.slowest(20));
+  }
+}
