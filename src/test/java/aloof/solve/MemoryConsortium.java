@@ -308,6 +308,7 @@ final class MemoryConsortium implements Banks {
   }
 
   private DisclosureLog log(String bank) {
+    Map<Long, Long> points = new ConcurrentHashMap<>();
     return new DisclosureLog() {
       @Override
       public Room room(long run, long records) {
@@ -335,7 +336,13 @@ final class MemoryConsortium implements Banks {
       @Override
       public Optional<String> chargePoints(long run, long total) {
         charged.accept(bank, total);
+        points.merge(run, total, Math::max);
         return Optional.empty();
+      }
+
+      @Override
+      public long points(long run) {
+        return points.getOrDefault(run, 0L);
       }
 
       @Override

@@ -65,6 +65,8 @@ class ApiTest {
           Map.entry("GET /v1/runs", ALL),
           Map.entry("GET /v1/runs/{run}", ALL),
           Map.entry("GET /v1/runs/{run}/group", ALL),
+          Map.entry("GET /v1/runs/{run}/timeline", ALL),
+          Map.entry("GET /v1/runs/{run}/timeline/machines", ALL),
           Map.entry("GET /v1/snapshots", ALL),
           Map.entry("POST /v1/snapshots", "loader operator"),
           Map.entry("POST /v1/runs", "operator"),
@@ -774,6 +776,19 @@ class ApiTest {
         1, member.get("/v1/results/latest/review?verdict=fraud").ok().path("total").asInt());
     Eventually.holds(
         "no link", () -> !member.get("/v1/status").ok().path("linked").asBoolean(true));
+  }
+
+  @Test
+  @Order(1)
+  void aRunsTimelineNamesBanksToAllAndMachinesOnlyToTheirOwnBank() {
+    String timeline = "/v1/runs/" + secondRun + "/timeline";
+    String byBank = admin.get(timeline).ok().toString();
+    assertTrue(byBank.contains("bank-02") && !byBank.contains("-node-"), byBank);
+    Eventually.holds(
+        "the machines' times", () -> admin.get(timeline + "/machines").json().has("phases"));
+    String byMachine = admin.get(timeline + "/machines").ok().toString();
+    assertTrue(
+        byMachine.contains("bank-01-node-") && !byMachine.contains("bank-02-node-"), byMachine);
   }
 
   @Test

@@ -33,7 +33,6 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * A bank's sections in their fixed order, and the steps that go to many of them. The gateway sends
@@ -93,7 +92,7 @@ final class Ring {
                         ? section.toBuilder().setLagging(true).build()
                         : section)
             .toList();
-    return Stream.concat(once.stream(), once.stream()).toList();
+    return Collections.nCopies(2, once).stream().flatMap(List::stream).toList();
   }
 
   private static String node(Section section) {

@@ -1,6 +1,5 @@
 package aloof.solve.shard;
 
-
 import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
