@@ -64,6 +64,24 @@ The day's lists took two to five waves. **The bytes between sites are no fewer a
 - **Lots for all records** made the outliers wait at random, and the cut-off crawled. They are now for tight groups, and for lone records only in a bank where a quarter of those turned out to be groups.
 - **After a recall or a failover the first wave took the whole credit:** 2,958 against 352. The tester, a model, found it, and that a new gateway counted foreign points from 0.
 
+## Against 0.6.0 on real processes
+
+The waves are slower for the day's lists here, and let half as many records again out. The full list takes half the time. These are medians of three runs in turn, with the least and the most, on 32 vCPUs of an AMD EPYC that ran nothing else. The seed was new.
+
+    ALOOF_JAVA_OPTS=-Daloof.waves=true ./aloof bench payments --records 14000000 --uneven --nodes 1 --seed 771203 --steps warm,day,night:2 --rest 5s
+
+| The last night | 0.6.0 | Waves, `ea16e1f7` |
+|---|---|---|
+| Seconds to all lists | 4.71 (4.65, 5.59) | **6.31** (6.18, 6.75) |
+| The full list; the day's | 4.71; 3.43 | 2.37; 6.31 |
+| Records that left for the full list; for the day's | 1,334; 6,812 | 1,264; **10,154** |
+| Rounds or waves for the day's | 4 | 2 |
+| MB between sites | 33 | 57 |
+| CPU seconds of exact searches; of all named rungs; of the rest | 32; 50; 35 | 11; 24; **102** |
+
+The digests were the same.
+The counts in one JVM, where these lists cost 5% more, did not predict this. The cause is not known. Two guesses: with only two waves, the second's level comes from a first that is too narrow to tell; and "the rest" is the work on each candidate in every bank, which no profile has split yet.
+
 ## A bank of 222
 
 [The first trial](a-bank-of-222.md) took 96 s for a day's lists, of which 56 were the first wave's work at home. The median node was idle for two thirds of that, and two to seven were saturated: their processors had half the speed, or lost a third to their hosts.
@@ -75,7 +93,7 @@ These two came after that trial, and have not been timed apart. Exact searches s
 
 ## What stands between this and the default
 
-- The counts in bold.
+- The counts and times in bold, above all the day's lists on real processes.
 - The forecast gives up later than the old one's tests allow (1,627 against 1,500, and 3,675 against 2,500), and not for lack of time, since that needs six waves. One run fails under a cap of 1.02 times its need.
 - `classic` and audits still take the old drivers, and a run's JSON lacks `copies`.
 - Nothing bounds the gateway's open records. It held 452,000 in a cold run of 5.5 billion, and settled members of groups stay while the cut-off is low.
