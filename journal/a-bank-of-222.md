@@ -69,3 +69,69 @@ The timeline and the meter agreed on the mean node's share of its core: 18 and 1
 
 The check for replaced ids, the expiry's count and the loader's heap have changed since. Does the first load still hold, what does a day's load take now, and does any node's memory leap?
 Do three ordinary nights commit by waves, with a few more small banks, and do the two solvers give one digest?
+
+## The second trial: banks of 222, 4, 3 and 3
+
+5.8 billion `payments`, seed 944185, on other machines. The first load ran on `01c3fee3`, and all else on `2d3497ef`, by waves.
+
+**The bank comes up, commits three nights and restarts. A day's load misses its times, and the first load only just met its own.**
+
+| | Required | Measured |
+|---|---|---|
+| All first loads: half; 90%; the last | 720 s | 585; 652; **718 s.** Two banks of 3: 317 and 372 |
+| Elections; failed loads, in the first load and all nights | None | None; none |
+| A restart of all, with a warm page cache | 120 s | 30 s |
+| A loader's peak memory; any node's | Together 4 GiB | 0.8 GB; 2.0 GB. No host passed 2.7 GB, and no node was killed |
+| A day's load and expiry, on the last machine | 5 s | **24 s** and more, as below |
+| At the peak | 12 s | **45 s** and more |
+
+The first load is slower than in the first trial, and machines were still 39% idle. The machines differ, so we can't say whether the code did that. Acknowledging two copies brought no gain that shows here.
+
+### The loads
+
+**We left too little time between nights.** The loaders had about 60 s to get ready, and the slowest machines needed up to 96. So a few began late, and the others' figures are shown apart.
+
+| Night | Those that began on time: half; 90%; the last | Begun late; the last of all | The small banks' last | A node's CPU seconds up to the 90% |
+|---|---|---|---|---|
+| 2, where each loader samples stored values, and the last waits with its expiry | 13.9; 20.1; 36.9 | 5; 36.9 | 11.1 | 8.4 |
+| 3 | 11.3; 15.1; **23.6** | 4; 42.6 | 8.0 | 4.7 |
+| 4, the peak | 18.8; 23.7; **44.5** | 9; 81.9 | 13.0 | 8.1 |
+
+We had expected the cheaper check for replaced ids to shorten these, and it didn't. In one node's profile of night 3, calls fell from 41% to 20%, but background work rose from 18% to 48%. The proofs' tidying alone was 31%, nearly all in a join of ids.
+That work follows a run, which here had ended 70 s before. A real night has a day for it, so the next trial should wait until the nodes are idle. The slowest machine, at twice the CPU seconds, needed 13 to 19 s from its own start on ordinary nights.
+
+### Where night 3's 187 s went
+
+The limit is about 7 s: 2 for three copies of 250,000 arrivals, 3 for a node's searches and 1.8 for round trips and the commit, [as counted before](where-the-time-goes.md#the-limit). Four banks relay next to nothing.
+Times are from the delivery, and shares are means over the machines up to the 90%. Other programs are the loader and the tunnels. Disks took under 1%.
+
+| Phase, by machine | Half; 90%; the last | Computing | Sending | Other programs | Lost to the host | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Storing | 11.4; 24.8; 36.6 | 24% | 3% | 19% | 9% | 45%, for loaders | A slower machine, whose loader began 24 s late |
+| Checking and committing | 37.5; 38.6; 42.3 | 20% | 2% | 12% | 8% | 58%, for loaders | The same machine |
+| Opening the indexes | 44.2; 45.9; 58.9 | 42% | 3% | 11% | 8% | 32% for the own bank, 3% for others | More work, on one node of the 222 |
+| The full list, to its last search | 99.9; 100.0; 100.4 | 31% | 3% | 12% | 8% | 41% and 4% | A slower machine |
+| The day's bounds | 99.7; 103.1; 174.8 | 24% | 2% | 11% | 8% | 51% and 3% | More work, in a bank of 3 |
+| The day's searches | 186.7; 186.7; 187.0 | 15% | 1% | 9% | 6% | 24% and 45% | A slower machine |
+| The leading coordinator | | 5% | 1% | 9% | 2% | 82%, for banks | |
+
+The timeline gave the mean node 16% of its core in that run, and so did the meter.
+
+| Night | The day's lists, seconds from the request | The full list | Records that left | The run waited for one bank alone |
+|---|---|---|---|---|
+| The first run | 104 | 221 | 9,680; 8,486 | 172 s for the 222 |
+| 2 | 114 | 60 | 9,843; 1,221 | 48 s for the 222, and 29 for a bank of 3 |
+| 3 | 145 | 58 | 10,120; 1,115 | 46 s for the 222, and 50 for the bank of 4 |
+
+- **Machines mostly wait.** The large bank's waves at home took 28 and 23 s for the day's lists on night 3, where a first one had taken 56 before probes left out the slowest tenth.
+- **The small banks are now as much of the tail.** The large bank then waited 50 s between two waves, while a node of the bank of 4 used 73 CPU seconds in the night against the median's 30. We didn't profile it.
+- The leading gateway peaked at 1.2 GB and 391 threads.
+
+**One night was checked.** The solver by rounds, asked for night 3's day on the same snapshot, gave the same digest and the same four own lists, in 89 s. It used the same indexes and could use that night's proofs, so it is neither a cold run nor a fair time.
+The full list had no such check, and no night with failures or a falling cut-off ran on this build.
+
+## For the next trial
+
+- Give the loaders two minutes to get ready, and let the background end before a night.
+- Ship a build before any step's time is fixed: 90 MB took from 35 to over 130 s to reach all machines.
+- Fetch the operator's results by themselves, and before the machines go. One night's timeline was lost that way.

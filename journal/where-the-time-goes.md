@@ -75,3 +75,7 @@ It was loaded beside those banks, with 25 million records from each machine at o
 ### What we chose from it
 
 Machines mostly waited, so the solver's coordination changes first: no rounds that wait for every bank. Loads were busy and grew with the bank, so each machine gets less to do, and no member's work may grow with the square of a bank.
+
+## After the rebuild, in the largest bank
+
+[A bank of 222](a-bank-of-222.md#where-night-3s-187-s-went) has the table for `2d3497ef`, in four banks with 5.8 billion records. The full size has not been run.
