@@ -82,6 +82,10 @@ The waves are slower for the day's lists here, and let half as many records agai
 The digests were the same.
 The counts in one JVM, where these lists cost 5% more, did not predict this. The cause is not known. Two guesses: with only two waves, the second's level comes from a first that is too narrow to tell; and "the rest" is the work on each candidate in every bank, which no profile has split yet.
 
+[The second trial](a-bank-of-222.md) also sent about 10,000 for each day's lists, at 400 times the size. So a wave that fills its credit is the first thing to look for.
+
+The default, by rounds, has not slowed. With 5 million in 6 uneven banks of 2 nodes and seed 310877, the last night's lists took 2.85 s (2.27, 2.86) against 0.6.0's 2.87 (2.59, 3.77), and its load 2.16 (2.14, 2.16) against 2.64 (2.52, 2.72). The digests were the same.
+
 ## A bank of 222
 
 [The first trial](a-bank-of-222.md) took 96 s for a day's lists, of which 56 were the first wave's work at home. The median node was idle for two thirds of that, and two to seven were saturated: their processors had half the speed, or lost a third to their hosts.
@@ -89,7 +93,7 @@ The counts in one JVM, where these lists cost 5% more, did not predict this. The
 - Probes waited for those up to 2 s at each level of the tree, and each probe's seats were then sent to all nodes and awaited. Now probes leave out the slowest tenth, which the gateway learns from the searches' times, and nobody waits for seats.
 - Every pass widened all rungs fourfold, so exact searches ran far under the final floor. Their proofs searched once more, and took 28 and 69 s. Now only the lowest rung with work widens.
 
-These two came after that trial, and have not been timed apart. Exact searches still wait for the slowest machine.
+These two came after that trial. In the second, the large bank's waves at home took 28 and 23 s, but the two have not been timed apart. Exact searches still wait for the slowest machine.
 
 ## What stands between this and the default
 
