@@ -158,3 +158,16 @@ A checker, a model that wrote none of it, read what ff376f68 changed in the test
 | Didn't ask whether all banks had opened the snapshot | The rule demands it | It does |
 
 Four of the five planted bugs failed one of the first six seeds. The failover that renews the credit was not caught in five minutes of seeds, since the hub must be lost just before a first verdict. It now has a scene.
+
+## The other changes since 0.6.0
+
+The lead, a model that wrote none of these, read the lines that they replace. It ran no planted bugs for this. No fault test's timing, workload size or seed was eased.
+
+| Test | Change | Ruling |
+|---|---|---|
+| `WireTest`, `TrustTest`, `TestKeys` | The new transport's classes and exceptions | The same peers are refused |
+| `CatalogServiceTest` | One entry at the log, and not eight | Follows commands that share entries, and also bounds the entries |
+| `PlantedBugs` | One bug's text follows the rewritten code | It plants the same mistake |
+| `AllowedFields` | A bank may send `times` | Wider on purpose, for the timeline. The changelog says what that tells |
+| The pages' tests | Shortcuts have Alt | The tests of a word that acts went with that behavior, and others show that a sentence judges nothing |
+| `TurnstileTest`, `TrialMachineTest` | Deleted with their code | `CatalogServiceTest` and `TrialDriverTest` cover what replaced it |
