@@ -5,6 +5,7 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
+import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
 import aloof.proto.HoldRequest;
@@ -12,6 +13,7 @@ import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadGrounds;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
+import aloof.proto.LoadsQuery;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.RivalQuery;
@@ -408,7 +410,28 @@ public final class Load implements AutoCloseable {
     if (replaced > 0) {
       lacks.refuseStripping(schema, review);
     }
-    return submit(commit, chosenAt);
+    try {
+      return submit(commit, chosenAt);
+    } catch (Refusal e) {
+      if (isKeyUsedWithOtherColumns()) {
+        throw new Unavailable(
+            "An earlier attempt has just committed the key '%s', under another schema. Repeat the load to compare the rows."
+                .formatted(key),
+            e);
+      }
+      throw e;
+    }
+  }
+
+  /** The same rows then have another digest. A repeat would read them with those columns. */
+  private boolean isKeyUsedWithOtherColumns() {
+    var receipts = peers.askCatalog(BankCalls.LOADS, LoadsQuery.newBuilder().setKey(key).build());
+    if (deletion || receipts.getReceiptsCount() == 0 || receipts.getReceipts(0).getDeletion()) {
+      return false;
+    }
+    var latest = CatalogQuery.newBuilder().setLatest(true).build();
+    CatalogHead head = peers.askCatalog(BankCalls.QUERY, latest).getHead();
+    return !BankSchemas.columns(head, receipts.getReceipts(0).getColumns()).equals(schema);
   }
 
   /** Binds the commit to the state in which its conditions hold. False if it must choose anew. */
