@@ -34,6 +34,7 @@ import aloof.storage.catalog.CatalogService;
 import aloof.storage.catalog.CopyCount;
 import aloof.storage.catalog.Heartbeats;
 import aloof.storage.catalog.MachineAddresses;
+import aloof.storage.catalog.NeighborWatch;
 import aloof.storage.catalog.Roster;
 import aloof.storage.piece.Disk;
 import aloof.storage.piece.PieceStore;
@@ -225,6 +226,12 @@ public final class BankNode {
               }
             }));
     chores.replaceAll(chore -> chore.after(this::requireInPlace));
+    var neighbor = new NeighborWatch(name, config, network, scheduler);
+    chores.add(
+        new Chore(
+            "watch of the neighbor",
+            SECOND,
+            () -> neighbor.step(follower.view().placement(), follower.down())));
     chores.add(new Chore("end of idle runs", Duration.ofMinutes(1), solver::dropIdle));
     chores.addFirst(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
 

@@ -34,6 +34,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole bank, as one member of its catalog sees it. The member need not lead. */
@@ -286,6 +287,17 @@ public final class Bank implements Machines {
             .flatMap(partition -> partition.getPiecesList().stream())
             .mapToLong(PieceRef::getRows)
             .sum());
+  }
+
+  /** Asks a machine that another has found silent. */
+  void doubt(String node) {
+    Optional<BankMachine> machine = placement().machine(node);
+    if (machine.isPresent() && roster.doubt(node)) {
+      var _ =
+          network
+              .call(machine.get().getAddress(), BankCalls.PING, BankCalls.VOID, BankCaller.PATIENCE)
+              .thenRun(() -> roster.endDoubt(node));
+    }
   }
 
   private boolean refuses(String node) {

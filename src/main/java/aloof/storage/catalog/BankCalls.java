@@ -2,6 +2,7 @@ package aloof.storage.catalog;
 
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
+import aloof.proto.BankMachine;
 import aloof.proto.BankVoid;
 import aloof.proto.BundleSlices;
 import aloof.proto.CatalogCommand;
@@ -105,6 +106,11 @@ public final class BankCalls {
               NodeHeartbeatReply.getDefaultInstance(),
               NODES)
           .atOnce(READS_AT_ONCE);
+
+  /** Names a machine that has not answered its neighbor. */
+  public static final Method<BankMachine, BankVoid> DOUBT =
+      method("Doubt", BankMachine.getDefaultInstance(), VOID, NODES).atOnce(READS_AT_ONCE);
+
   public static final Method<BankVoid, BankHealth> HEALTH =
       method("Health", VOID, BankHealth.getDefaultInstance(), ALL).atOnce(READS_AT_ONCE);
   public static final Method<LoadsQuery, LoadReceipts> LOADS =

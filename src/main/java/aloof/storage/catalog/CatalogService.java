@@ -89,6 +89,12 @@ public final class CatalogService {
         });
     endpoint.serve(BankCalls.HEARTBEAT, this::heartbeat);
     endpoint.serve(
+        BankCalls.DOUBT,
+        (_, machine) -> {
+          bank.doubt(machine.getName());
+          return BankCalls.VOID;
+        });
+    endpoint.serve(
         BankCalls.HEALTH,
         (_, _) -> {
           catchUp.run();

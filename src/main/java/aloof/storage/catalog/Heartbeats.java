@@ -17,8 +17,11 @@ public final class Heartbeats {
    * often as keeps each member's calls within the bound.
    */
   public static Duration scaled(Duration time, int machines) {
-    return machines <= MOST_A_SECOND
-        ? time
-        : Duration.ofNanos(time.toNanos() * machines / MOST_A_SECOND);
+    return areRare(machines) ? Duration.ofNanos(time.toNanos() * machines / MOST_A_SECOND) : time;
+  }
+
+  /** Whether they come less often than once a second. */
+  static boolean areRare(int machines) {
+    return machines > MOST_A_SECOND;
   }
 }

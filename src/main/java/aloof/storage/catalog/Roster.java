@@ -40,6 +40,9 @@ public final class Roster {
    */
   private static final Duration GONE_AFTER = Duration.ofSeconds(10);
 
+  /** After its neighbor's second, and the one before that ping, this makes {@link #DOWN_AFTER}. */
+  private static final Duration DOUBT_TIME = Duration.ofMillis(1500);
+
   /** So long a summary may miss that a node has fallen silent. */
   private static final Duration SUMMARY_LIFE = Duration.ofMillis(100);
 
@@ -65,6 +68,10 @@ public final class Roster {
   private final AtomicLong changes = new AtomicLong();
   private volatile @Nullable Summarized summarized;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+
+  /** By the clock of {@link #listened}. */
+  private final Map<String, Long> doubtedAt = new ConcurrentHashMap<>();
+
   private volatile Tick tick;
   private volatile int machines;
 
@@ -82,6 +89,9 @@ public final class Roster {
     long listened = listened();
     boolean paused = now - tick.nanos() > scaled(DOWN_AFTER).toNanos();
     tick = new Tick(now, listened, paused ? listened : tick.listeningSince());
+    if (paused) {
+      doubtedAt.clear();
+    }
   }
 
   /** Takes the size of the bank, which sets the pace of its heartbeats. */
@@ -101,7 +111,29 @@ public final class Roster {
         + Math.min(scheduler.nanos() - last.nanos(), scaled(LONGEST_TICK).toNanos());
   }
 
+  /**
+   * The node is down unless it soon answers this member, or sends a heartbeat. Says whether the
+   * doubt is new.
+   */
+  boolean doubt(String node) {
+    return doubtedAt.putIfAbsent(node, listened()) == null;
+  }
+
+  void endDoubt(String node) {
+    boolean wasDown = isInDoubt(node, Duration.ZERO);
+    doubtedAt.remove(node);
+    if (wasDown) {
+      changes.incrementAndGet();
+    }
+  }
+
+  private boolean isInDoubt(String node, Duration time) {
+    Long since = doubtedAt.get(node);
+    return since != null && listened() - since >= DOUBT_TIME.plus(time).toNanos();
+  }
+
   void hear(String node, NodeHeartbeat beat) {
+    endDoubt(node);
     Heard last = heard.get(node);
     boolean stayed = last != null && heardWithin(node, scaled(DOWN_AFTER));
     long since = last != null && stayed ? last.since() : listened();
@@ -201,7 +233,7 @@ public final class Roster {
 
   /** Whether a node has been down for at least this long. */
   boolean isDown(String node, Duration time) {
-    return silence(node).compareTo(scaled(DOWN_AFTER).plus(time)) >= 0;
+    return silence(node).compareTo(scaled(DOWN_AFTER).plus(time)) >= 0 || isInDoubt(node, time);
   }
 
   private List<String> down(List<BankMachine> machines) {
@@ -243,7 +275,10 @@ public final class Roster {
           MachineHealth.newBuilder()
               .setName(machine.getName())
               .setAddress(machine.getAddress())
-              .setUp(there && heardWithin(machine.getName(), scaled(DOWN_AFTER)))
+              .setUp(
+                  there
+                      && heardWithin(machine.getName(), scaled(DOWN_AFTER))
+                      && !isInDoubt(machine.getName(), Duration.ZERO))
               .setMember(member)
               .setVoting(member && beat.getVoting())
               .setStandby(beat.getStandby())

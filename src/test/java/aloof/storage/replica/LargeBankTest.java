@@ -1,6 +1,7 @@
 package aloof.storage.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
@@ -140,5 +141,23 @@ class LargeBankTest {
     assertEquals(
         "Every record has three copies, and a lost machine is survivable.", health.getSummary());
     assertEquals(epoch, bank.bank().head().getLayout().getEpoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 128})
+  void silenceIsNoticedAsSoonInAnyBank(int machines) {
+    SimBank bank = new SimBank(5, machines, SCHEMA);
+    String node = bank.name(machines - 1);
+    for (int turn = 0; turn < 3; turn++) {
+      bank.process(node).pause();
+      assertTrue(bank.sim.runUntil(() -> !bank.bank().isUp(node), Duration.ofMillis(3600)));
+      bank.process(node).resume();
+      assertTrue(bank.sim.runUntil(() -> bank.bank().isUp(node), Duration.ofSeconds(1)));
+      bank.sim.runFor(Duration.ofMillis(4300));
+    }
+
+    // One machine's word is not enough.
+    bank.network.cut(bank.name(machines - 2), node);
+    assertFalse(bank.sim.runUntil(() -> !bank.bank().isUp(node), Duration.ofSeconds(8)));
   }
 }
