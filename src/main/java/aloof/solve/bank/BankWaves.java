@@ -28,6 +28,7 @@ import aloof.proto.Wave;
 import aloof.proto.WaveReport;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Histogram;
+import aloof.solve.protocol.Level;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Rung;
 import aloof.solve.protocol.Tallies;
@@ -70,6 +71,7 @@ final class BankWaves {
   private final Keepsakes keepsakes;
   private final Answerer answerer;
   private final Certifier certifier;
+  private final Shrinkage shrinkage = new Shrinkage();
 
   /** Guards what follows, and all the parts that are for one thread. */
   private final SerialQueue turns;
@@ -122,7 +124,7 @@ final class BankWaves {
             new WaveEvidence(view, contenders, home, centers, published),
             gate::room,
             allowed);
-    chooser = new Chooser(view, question, contenders, home, gate, forecast);
+    chooser = new Chooser(view, question, contenders, home, gate, forecast, shrinkage);
     keepsakes = new Keepsakes(view, question, ring, contenders, published);
     answerer = new Answerer(view, ring, this::publish);
     certifier = new Certifier(view, question, contenders, ownLists);
@@ -304,6 +306,10 @@ final class BankWaves {
           (!exact || bound <= one.bound) && (!one.exact || bound >= one.bound),
           Invariant.SCORE_OVER_BOUND);
       one.boundAtLeaving = one.judged ? one.boundAtLeaving : one.bound;
+      if (one.pending >= 0) {
+        shrinkage.observe(one.pending, one.bound, Math.min(one.bound, bound));
+        one.pending = -1;
+      }
       one.lower(bound, Rung.DISCLOSED);
       one.judged = true;
       one.exact |= exact;
@@ -319,7 +325,10 @@ final class BankWaves {
         cascade != null ? cascade : new Cascade(view, question, contenders, order.getWave());
     cascade = rungs;
     if (wave != order.getWave().getNumber()) {
-      rungs.begin(start(order.getWave(), shared), isThorough(order.getWave()));
+      rungs.begin(
+          start(order.getWave(), shared),
+          isThorough(order.getWave()),
+          Level.isFinal(order.getWave().getRound()));
       wave = order.getWave().getNumber();
     }
     for (int c = 0; c < order.getClaimsCount(); c++) {
@@ -335,7 +344,7 @@ final class BankWaves {
         order.getWave().getCounting()
             ? Optional.empty()
             : rungs
-                .next()
+                .next(() -> chooser.exactLevel(order.getWave()))
                 .or(
                     () ->
                         keepsakes.next(
@@ -362,6 +371,8 @@ final class BankWaves {
     long began = view.scheduler().nanos();
     gate.catchUp(0);
     int before = contenders.left.size();
+    // Records without verdicts don't count towards it, so it must be known before any leave.
+    double level = chooser.level(order);
     // What has left before goes first, so a failover lets out nothing more.
     boolean free = !order.getReleased() && !gate.isOwed();
     if (order.hasRecall()) {
@@ -379,7 +390,6 @@ final class BankWaves {
       chooser.release(order);
     }
     home.finish(contenders.left, one -> !one.exact);
-    double level = chooser.level(order);
     LOG.log(
         System.Logger.Level.DEBUG,
         () ->

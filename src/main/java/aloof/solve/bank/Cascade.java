@@ -7,13 +7,11 @@ import aloof.solve.proof.Reuse;
 import aloof.solve.protocol.Codec;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.function.DoubleSupplier;
 import java.util.stream.DoubleStream;
 
 /**
@@ -39,10 +37,12 @@ final class Cascade {
   /** This bank's rungs, from 0 on. The exact search follows the last. */
   private final double[] reaches;
 
-  // This wave's floor, the rung that it has reached, and what is yet to go on that.
+  // This wave's floor, its exact searches, the turn that it has reached, and what is yet to go in
+  // that.
   private double floor;
   private boolean thorough;
-  private int rung;
+  private int searches;
+  private int turn;
   private final Deque<Parcel> due = new ArrayDeque<>();
 
   Cascade(BankView view, Question question, Contenders contenders, Wave wave) {
@@ -74,36 +74,42 @@ final class Cascade {
    * Begins a wave in which the candidates with verdicts under a bound wait, unless all are to be
    * scored.
    */
-  void begin(double least, boolean all) {
+  void begin(double least, boolean all, boolean late) {
     thorough = all;
     floor = least;
-    rung = 0;
+    searches = late ? 2 : 1;
+    turn = 0;
     due.clear();
   }
 
-  /** The wave's next batch, given the verdicts on all before it. */
-  Optional<Parcel> next() {
-    for (; due.isEmpty() && rung < reaches.length; rung++) {
+  /**
+   * The wave's next batch, given the verdicts on all before it. The exact search has a floor of its
+   * own. That may fall with the scores, so a late wave searches twice.
+   */
+  Optional<Parcel> next(DoubleSupplier exactFloor) {
+    int last = reaches.length - 1;
+    for (; due.isEmpty() && turn < last + searches; turn++) {
+      int rung = Math.min(turn, last);
       int step = HomeLadder.READY + rung;
+      double least = rung == last ? Math.max(floor, exactFloor.getAsDouble()) : floor;
       List<Contender> chosen =
           contenders.left.stream()
-              .filter(one -> !one.exact && one.step == step && isDue(one) && !isCenter(one))
-              .collect(Collectors.toCollection(ArrayList::new));
-      if (rung + 1 == reaches.length) {
-        contenders.left.stream()
-            .filter(one -> !one.exact && one.step <= step && isCenter(one))
-            .forEach(chosen::add);
-      }
-      chosen.sort(Comparator.comparingInt(one -> one.token));
-      Lists.partition(chosen, batchLimit).forEach(part -> due.add(parcel(part, chosen.size())));
+              .filter(one -> !one.exact && one.step <= step)
+              .filter(one -> isCenter(one) ? rung == last : one.step == step && isDue(one, least))
+              .toList();
+      Lists.partition(chosen, batchLimit)
+          .forEach(part -> due.add(parcel(part, rung, chosen.size())));
     }
     return Optional.ofNullable(due.poll());
   }
 
-  private Parcel parcel(List<Contender> records, int together) {
+  private Parcel parcel(List<Contender> records, int rung, int together) {
     boolean exact = rung + 1 == reaches.length;
     int next = exact || together >= FEW ? rung + 1 : reaches.length - 1;
-    records.forEach(one -> one.step = HomeLadder.READY + next);
+    for (Contender one : records) {
+      one.pending = one.step + 1 == HomeLadder.READY + next ? one.step : -1;
+      one.step = HomeLadder.READY + next;
+    }
     var batch = Batch.newBuilder().setPurpose(exact ? Batch.Purpose.SCORE : Batch.Purpose.PROBE);
     if (!exact) {
       batch.setFrom(reaches[rung]).setTo(reaches[next]);
@@ -126,12 +132,12 @@ final class Cascade {
     return 0.97 * cutoff;
   }
 
-  private boolean isDue(Contender one) {
+  private boolean isDue(Contender one, double least) {
     if (!one.judged || thorough) {
       return true;
     }
     return lasting
-        ? one.bound >= deep(Math.max(floor, view.cutoff().score()))
-        : one.bound >= floor && !contenders.isSettled(one);
+        ? one.bound >= deep(Math.max(least, view.cutoff().score()))
+        : one.bound >= least && !contenders.isSettled(one);
   }
 }

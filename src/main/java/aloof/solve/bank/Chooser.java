@@ -40,6 +40,7 @@ final class Chooser {
   private final HomeLadder home;
   private final Gate gate;
   private final Forecast forecast;
+  private final Shrinkage shrinkage;
 
   // What the last count has found, in the order of leaving, and the nominees among the ready.
   private List<Contender> counted = List.of();
@@ -54,7 +55,9 @@ final class Chooser {
       Contenders contenders,
       HomeLadder home,
       Gate gate,
-      Forecast forecast) {
+      Forecast forecast,
+      Shrinkage shrinkage) {
+    this.shrinkage = shrinkage;
     this.forecast = forecast;
     this.view = view;
     this.contenders = contenders;
@@ -64,7 +67,7 @@ final class Chooser {
     k = view.k();
   }
 
-  /** The bounds of those that have left, and the likely scores of those that are ready. */
+  /** The likely scores of those that have left or are ready. */
   Histogram expected(Wave wave) {
     Histogram scores = new Histogram();
     double cutoff = view.cutoff().score();
@@ -72,7 +75,8 @@ final class Chooser {
     double[] ofLone =
         shares(one -> !one.isTight(k) && !(wave.getGrouped() && one.isCenter(k, cutoff)));
     double[] ofTight = shares(one -> one.isTight(k));
-    contenders.left.forEach(one -> scores.add(Offer.blurred(one.bound), one.judged ? 1 : 0));
+    contenders.left.forEach(
+        one -> scores.add(Offer.blurred(shrinkage.likelyScore(one)), one.judged ? 1 : 0));
     contenders
         .open()
         .filter(Contender::isReady)
@@ -91,7 +95,8 @@ final class Chooser {
    */
   private double[] shares(Predicate<Contender> kind) {
     return latest(kind)
-        .mapToDouble(one -> one.boundAtLeaving == 0 ? 1 : one.bound / one.boundAtLeaving)
+        .mapToDouble(
+            one -> one.boundAtLeaving == 0 ? 1 : shrinkage.likelyScore(one) / one.boundAtLeaving)
         .toArray();
   }
 
@@ -109,14 +114,31 @@ final class Chooser {
   }
 
   private double ownLevel(Wave wave) {
+    return ownLevel(wave, wave.getRound());
+  }
+
+  private double ownLevel(Wave wave, int round) {
     return perBank == 0
         ? Double.POSITIVE_INFINITY
-        : Level.of(perBank, wave.getRound(), expected(wave).reaching());
+        : Level.of(perBank, round, expected(wave).reaching());
   }
 
   /** Records under this wait, since they are not expected to be needed. */
   double level(Wave wave) {
     return wave.getRound() == 0 ? 0 : Math.min(wave.getLevel(), ownLevel(wave));
+  }
+
+  /**
+   * Candidates under this wait for their exact search, which costs ten probes. All have had their
+   * probes by now, so their bounds are close to their scores.
+   */
+  double exactLevel(Wave wave) {
+    if (perBank == 0) {
+      return 0;
+    }
+    return wave.getRound() == 0
+        ? ownLevel(wave, wave.getRound())
+        : Math.min(wave.getLevel(), ownLevel(wave, wave.getRound() + 1));
   }
 
   /** The most that it readies. A bank may have twice its share of the shared list's, or all. */

@@ -53,6 +53,9 @@ final class Contender {
   /** Its place in the run's part of the disclosure log, or -1. */
   int token = -1;
 
+  /** The rung that its next verdict is from, unless that covers several. */
+  int pending = -1;
+
   /** Whether it has a bound from abroad, and whether that is its score. */
   boolean judged;
 

@@ -78,6 +78,10 @@ final class Broker {
     return known.size();
   }
 
+  long scored() {
+    return known.values().stream().filter(one -> one.exact).count();
+  }
+
   long batches() {
     return batches;
   }

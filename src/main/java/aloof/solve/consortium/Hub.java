@@ -228,13 +228,16 @@ public final class Hub {
             .setSenders(senders())
             .setRecords(progress.getRecords())
             .setYields(!earlierLists.isDone());
-    return sizer.guide(thrift.guide(wave), question.getTop() - standings.size());
+    return sizer.guide(thrift.guide(wave), question.getTop() - standings.size(), standings.score());
   }
 
   /** The banks first count the records that they have ready, and then send the highest of all. */
   private List<WaveReport> wave(Wave.Builder wave) {
     keeper.clock().enter(Phase.BOUNDS);
     List<WaveReport> counts = send(wave.clone().setCounting(true), _ -> 0);
+    if (counts.stream().noneMatch(WaveReport::getOpen) && !Reuse.servesAgain(question)) {
+      return counts;
+    }
     int[] shares = sizer.divide(wave, counts);
 
     wave.setSenders(senders());
@@ -351,9 +354,10 @@ public final class Hub {
         () ->
             String.format(
                 Locale.ROOT,
-                "coordinator: round %d, %d candidates, %d copies, cut-off %.5g",
+                "coordinator: round %d, %d candidates, %d scored, %d copies, cut-off %.5g",
                 progress.getRound(),
                 count(Broker::candidates),
+                count(Broker::scored),
                 count(Broker::copies),
                 standings.score()));
     boolean unchecked = reports.stream().anyMatch(WaveReport::getUnchecked);

@@ -41,6 +41,7 @@ final class Sizer {
   private long sent;
   private boolean doubted;
   private double level;
+  private double cutoff;
 
   Sizer(Question question, int banks) {
     this.question = question;
@@ -48,7 +49,8 @@ final class Sizer {
   }
 
   /** {@code missing} is the number of the shared list's places that no exact score holds yet. */
-  Wave.Builder guide(Wave.Builder wave, int missing) {
+  Wave.Builder guide(Wave.Builder wave, int missing, double cutoff) {
+    this.cutoff = cutoff;
     int top = question.getTop();
     int least = missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
     return lots.guide(wave)
@@ -60,7 +62,7 @@ final class Sizer {
                     (doubted ? DOUBTED_GROWTH : Reuse.servesAgain(question) ? DENSE_GROWTH : GROWTH)
                         * (double) sent))
         .setRound(round)
-        .setLevel(level);
+        .setLevel(round == 0 ? 0 : Math.max(level, cutoff));
   }
 
   /**
@@ -103,7 +105,9 @@ final class Sizer {
   private double level(List<WaveReport> reports) {
     Histogram expected = new Histogram();
     reports.forEach(report -> expected.addAll(report.getExpected()));
-    return round == 0 ? 0 : Level.of(question.getTop(), round, expected.reaching());
+    return round == 0
+        ? 0
+        : Math.max(cutoff, Level.of(question.getTop(), round, expected.reaching()));
   }
 
   /**
