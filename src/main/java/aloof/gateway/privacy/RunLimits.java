@@ -402,11 +402,21 @@ public final class RunLimits implements DisclosureLog {
     RunSpending told = atLedger.getOrDefault(run, RunSpending.getDefaultInstance());
     if (((reply.getDisclose().getTokensCount() > 0 || reply.getAdvance().hasBatch())
             && count(run) + disclosures.lost(run).getRecords() > told.getRecords())
-        || lacksPoints(run, told)) {
+        || (lacksPoints(run, told) && !pointsCanWait(run, reply, told))) {
       BankSpending spent = counting.take(() -> spent(run));
       ledger.accept(spent);
       atLedger.put(run, spent.getRuns(0));
     }
+  }
+
+  /**
+   * Without a limit on points they are only a statistic, and a write for each answer would double
+   * its trips. So they wait until they have doubled, or for the run's certificate.
+   */
+  private boolean pointsCanWait(long run, BankReply reply, RunSpending told) {
+    return policy.get().points() == null
+        && (reply.hasAnswers() || reply.hasAdvance())
+        && points.of(run).getPoints() < 2 * told.getPoints();
   }
 
   private BankSpending spent(long run) {

@@ -35,6 +35,8 @@ record BankView(
     CandidateLog log,
     JudgedCandidates verdicts,
     RunScheduler scheduler) {
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
+
   static BankView of(
       String bank, Schema schema, Question question, Machines machines, RunScheduler scheduler) {
     int k = question.getNeighbors();
@@ -113,5 +115,15 @@ record BankView(
     double share =
         (double) Math.min(count, Codec.batchLimit(schema.size(), 0)) / Math.max(1, listable());
     return fetch(ShardFetch.newBuilder().setSeed(seed).setShare(Math.min(1, share)));
+  }
+
+  /** Takes a step for so many records, and logs how long that took. */
+  void timed(String what, int records, Runnable step) {
+    long began = scheduler.nanos();
+    step.run();
+    long millis = (scheduler.nanos() - began) / 1_000_000;
+    LOG.log(
+        System.Logger.Level.DEBUG,
+        () -> "%s: %s for %d took %d ms".formatted(bank, what, records, millis));
   }
 }

@@ -128,8 +128,8 @@ final class HomeLadder {
   private void pass(double floor, double[] widths) {
     int sections = ring.size();
     if (inflow.rest() >= floor) {
-      inflow.lift(
-          floor, (int) Math.clamp(widths[0] / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM), cells());
+      int beam = (int) Math.clamp(widths[0] / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM);
+      view.timed("a lift to " + (float) floor, beam, () -> inflow.lift(floor, beam, cells()));
       widths[0] *= WIDENING;
     }
     double below = inflow.rest();
@@ -176,9 +176,10 @@ final class HomeLadder {
       return;
     }
     if (step == EXACT) {
-      search(records);
+      view.timed("an exact search", records.size(), () -> search(records));
     } else {
-      probe(records, step == MANY_SECTIONS ? MANY : ring.size());
+      int sections = step == MANY_SECTIONS ? MANY : ring.size();
+      view.timed("a probe of " + sections, records.size(), () -> probe(records, sections));
     }
     records.forEach(one -> one.step = step + 1);
   }

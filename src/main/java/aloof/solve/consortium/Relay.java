@@ -22,8 +22,11 @@ import java.util.stream.IntStream;
  * grow by themselves when it is the limit. Safe for many threads.
  */
 final class Relay {
-  /** For each line. The next message crosses the link while the bank works on the last. */
-  private static final int IN_FLIGHT = 2;
+  /**
+   * With so many candidates waiting, a second message crosses the link while the bank works on the
+   * first. Fewer wait for company, since each message costs a call to every node of the bank.
+   */
+  private static final int WORTH_A_SECOND = 2048;
 
   private record Waiting(Inquiry inquiry, CompletableFuture<Distances> answer) {}
 
@@ -59,17 +62,23 @@ final class Relay {
 
     synchronized void add(Waiting waiting) {
       queue.add(waiting);
-      if (senders < IN_FLIGHT) {
+      if (senders == 0 || (senders == 1 && isLong())) {
         senders++;
         scheduler.start("relay", this::send);
       }
+    }
+
+    private boolean isLong() {
+      return queue.stream().mapToInt(waiting -> waiting.inquiry.getRadiiCount()).sum()
+          >= WORTH_A_SECOND;
     }
 
     /** An empty list ends the sender. */
     private synchronized List<Waiting> take() {
       queue.removeIf(waiting -> waiting.answer.isDone());
       List<Waiting> taken = new ArrayList<>();
-      for (int room = batchLimit; !queue.isEmpty(); ) {
+      for (int room = batchLimit;
+          !queue.isEmpty() && (senders == 1 || !taken.isEmpty() || isLong()); ) {
         room -= queue.element().inquiry.getRadiiCount();
         if (room < 0 && !taken.isEmpty()) {
           break;
