@@ -1,9 +1,12 @@
 package aloof.node;
 
+import aloof.chore.Chores;
+import aloof.chore.Deadline;
+import aloof.chore.Night;
+import aloof.chore.Stage;
 import aloof.index.build.Transformer;
 import aloof.index.store.Indexer;
 import aloof.index.store.Memory;
-import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -42,7 +45,6 @@ import aloof.storage.replica.CatalogCache;
 import aloof.storage.replica.Compactor;
 import aloof.storage.replica.IndexFeed;
 import aloof.storage.replica.LoadChecker;
-import aloof.storage.replica.NightWatch;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceFetcher;
 import aloof.storage.replica.PieceService;
@@ -58,38 +60,30 @@ import aloof.timeline.MachinePoll;
 import aloof.timeline.Recorder;
 import com.google.protobuf.Message;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles one machine of a bank: its store, its solver and, on a member, the catalog. */
 public final class BankNode {
   private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final Duration FEW_SECONDS = Duration.ofSeconds(3);
+  private static final Duration MANY_SECONDS = Duration.ofSeconds(15);
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  /** With the pause of their tidying, this is within the minute in which entries must go. */
+  private static final Duration PROOFS_DELAY = Duration.ofSeconds(40);
+
   private static final Duration FIRST_HEARTBEATS = Duration.ofMillis(250);
 
   /** A larger bank's quick heartbeats would swamp its members while they start. */
   private static final int MOST_NODES_TO_HURRY = 12;
 
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
-  private static final System.Logger LOG = System.getLogger("aloof.storage");
-
-  /** Background work, and the pause after each turn of it. */
-  private record Chore(String name, Duration pause, Runnable turn) {
-    Chore after(Runnable check) {
-      return new Chore(
-          name,
-          pause,
-          () -> {
-            check.run();
-            turn.run();
-          });
-    }
-  }
 
   /** What a node has only while it is a member of the catalog. */
   private record Seat(ReplicatedLog log, Bank bank, CatalogLeader leader) {}
@@ -100,7 +94,7 @@ public final class BankNode {
   private final Network network;
   private final Scheduler scheduler;
   private final PieceStore store;
-  private final Throttle pace;
+  private final Night night;
   private final BankCaller peers;
   private final CatalogCache follower;
   private final NodeHoldings holdings;
@@ -109,7 +103,7 @@ public final class BankNode {
   private final NodeSolver solver;
   private final PeerWatch watch;
   private final Recorder recorder;
-  private final List<Chore> chores = new ArrayList<>();
+  private final Chores chores;
   private boolean standby;
   private volatile BooleanSupplier diskFails = () -> false;
   private volatile Optional<Seat> seat = Optional.empty();
@@ -136,22 +130,22 @@ public final class BankNode {
     this.scheduler = scheduler;
     recorder = new Recorder(scheduler);
     open.serve(MachinePoll.TIMES, (_, query) -> recorder.answer(query));
-    Endpoint endpoint = new LoadPhases(whileInPlace(open), recorder);
     store = new PieceStore(disk);
     store.sealOldFiles();
     peers = new BankCaller(config::members, network, scheduler);
-    pace = new Throttle(scheduler);
+    night = new Night(this::hasRuns, scheduler);
+    var pace = new Throttle(night, scheduler);
     watch = new PeerWatch(name, network, scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
-    var night = new NightWatch(follower::view, this::hasRuns, pace, scheduler);
+    Endpoint endpoint =
+        new NightCalls(new LoadPhases(whileInPlace(open), recorder), night, follower::view);
     var slices = new SliceCache(store, follower, peers, scheduler);
     var fetcher = new PieceFetcher(name, store, slices, follower, peers, scheduler);
-    holdings = new NodeHoldings(name, follower, fetcher, pace, scheduler);
+    holdings = new NodeHoldings(name, follower, fetcher, scheduler);
     repairer = new Repairer(name, store, follower, fetcher, pace, night, scheduler);
     var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, night, scheduler);
     var compactor = new Compactor(name, follower, fetcher, peers, pace, night, scheduler);
-    var feed =
-        new IndexFeed(name, store, slices, follower, fetcher, holdings, pace, night, scheduler);
+    var feed = new IndexFeed(name, store, slices, follower, fetcher, holdings, night, scheduler);
     indexer = new Indexer(indexDisk, memory, feed, scheduler);
     var proofs =
         new ProofStore(
@@ -180,7 +174,13 @@ public final class BankNode {
         (_, request) ->
             request.getStepCase() == ShardRequest.StepCase.STEP_NOT_SET
                 ? ShardReply.getDefaultInstance()
-                : pace.foreground(() -> solver.handle(request)));
+                : solver.handle(request));
+    endpoint.serve(
+        BankCalls.DELIVERED,
+        (_, nothing) -> {
+          night.announce();
+          return nothing;
+        });
     endpoint.serve(
         BankCalls.COMPACT,
         (_, request) -> {
@@ -197,48 +197,76 @@ public final class BankNode {
     endpoint.serve(BankCalls.PROOFS, (_, request) -> proofs.handle(request));
     serveBacktests(endpoint);
 
-    chores.add(new Chore("watch of the routes", SECOND, this::watchRoutes));
-    chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));
-    chores.add(new Chore("scrub", Duration.ofSeconds(15), repairer::scrubSlowly));
-    chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::sweep));
-    chores.add(new Chore("sweep of slices", Duration.ofSeconds(3), slices::sweep));
-    chores.add(new Chore("search for dead rows", SECOND, holdings::prepare));
-    chores.add(
-        new Chore(
-            "filtering of ids",
-            Duration.ofSeconds(15),
-            () -> {
-              if (!pace.inRun() && !feed.isLoading()) {
-                checker.prepare(name);
-              }
-            }));
-    chores.add(new Chore("hand-over", Duration.ofSeconds(3), sweeper::dropSpares));
-    chores.add(new Chore("compaction", Duration.ofSeconds(3), compactor::step));
-    chores.add(new Chore("indexing", SECOND, indexer::step));
-    chores.add(new Chore("saving of proofs", SECOND, proofs::save));
-    chores.add(
-        new Chore(
-            "tidying of proofs",
-            Duration.ofSeconds(30),
-            () -> {
-              if (!pace.inRun()) {
-                proofs.tidy(feed);
-              }
-            }));
-    chores.replaceAll(chore -> chore.after(this::requireInPlace));
+    chores = new Chores(night, scheduler);
+    chores.always("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats);
+    chores.always("end of idle runs", MINUTE, solver::dropIdle);
     var neighbor = new NeighborWatch(name, config, network, scheduler);
-    chores.add(
-        new Chore(
-            "watch of the neighbor",
-            SECOND,
-            () -> neighbor.step(follower.view().placement(), follower.down())));
-    chores.add(new Chore("end of idle runs", Duration.ofMinutes(1), solver::dropIdle));
-    chores.addFirst(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
+    chores.always(
+        "watch of the neighbor",
+        SECOND,
+        () -> neighbor.step(follower.view().placement(), follower.down()));
+    always("watch of the routes", SECOND, this::watchRoutes);
+    always("sweep of slices", FEW_SECONDS, slices::sweep);
+    // Copies must not wait for a night's end, so runs only slow these.
+    always("repair", SECOND, () -> repairer.restore(pace::spend));
+    always("hand-over", FEW_SECONDS, sweeper::dropSpares);
+    // These keep deadlines of their own, since only some of their work may wait.
+    always("scrub", MANY_SECONDS, repairer::scrubSlowly);
+    always("sweep", FEW_SECONDS, sweeper::sweep);
+    always("compaction", FEW_SECONDS, compactor::step);
+    always("indexing", SECOND, indexer::step);
+    betweenNights("search for dead rows", SECOND, Duration.ofMinutes(5), _ -> holdings.prepare());
+    betweenNights(
+        "filtering of ids",
+        MANY_SECONDS,
+        Duration.ofMinutes(15),
+        deadline -> {
+          if (!feed.isLoading()) {
+            checker.prepare(name, deadline::check);
+          }
+        });
+    betweenNights("saving of proofs", SECOND, PROOFS_DELAY, _ -> proofs.save());
+    betweenNights(
+        "tidying of proofs",
+        MANY_SECONDS,
+        PROOFS_DELAY,
+        deadline -> proofs.tidy(feed, () -> !deadline.admits()));
+
 
     if (log != null) {
       standBy(true);
       takeSeat(log, open);
     }
+  }
+
+  private void always(String chore, Duration pause, Runnable turn) {
+    chores.always(
+        chore,
+        pause,
+        () -> {
+          requireInPlace();
+          turn.run();
+        });
+  }
+
+  private void betweenNights(
+      String chore, Duration pause, Duration delay, Consumer<Deadline> turn) {
+    chores.betweenNights(
+        chore,
+        pause,
+        delay,
+        deadline -> {
+          requireInPlace();
+          turn.accept(deadline);
+        });
+  }
+
+  public Stage stage() {
+    return night.stage();
+  }
+
+  private boolean inRun() {
+    return night.stage().inRun();
   }
 
   private boolean hasRuns() {
@@ -303,7 +331,7 @@ public final class BankNode {
                     MeasuredPlanner::new),
             scheduler);
     endpoint.serve(
-        BankCalls.BACKTEST, (_, request) -> pace.foreground(() -> passing.handle(request)));
+        BankCalls.BACKTEST, (_, request) -> night.duringRun(() -> passing.handle(request)));
   }
 
   /**
@@ -313,8 +341,7 @@ public final class BankNode {
    */
   public void standBy(boolean willing) {
     standby = willing;
-    chores.add(
-        new Chore("catalog leader", SECOND, () -> seat.ifPresent(held -> held.leader().step())));
+    chores.always("catalog leader", SECOND, () -> seat.ifPresent(held -> held.leader().step()));
   }
 
   /** Registers the catalog with a log that has yet to start, and its calls with the endpoint. */
@@ -335,7 +362,7 @@ public final class BankNode {
 
   /** Starts the background work, which ends when the scheduler stops. Never blocks. */
   public void start() {
-    chores.forEach(chore -> scheduler.start(chore.name(), () -> repeat(chore)));
+    chores.start();
   }
 
   /** Whether the node has heard from the catalog. */
@@ -366,12 +393,12 @@ public final class BankNode {
         schema.scales(),
         sample,
         rows -> {
-          Rehearsal.run(rows, schema, pace::inRun, scheduler);
+          Rehearsal.run(rows, schema, this::inRun, scheduler);
           // Only now, since a node that starts with all of its bank doesn't know its peers at once.
           Greetings greetings = new Greetings(follower.view().placement(), network, scheduler);
           if (greetings.placement().partitions() > 0) {
             greetings.toPeers();
-            greetings.toItself(name, pace::inRun);
+            greetings.toItself(name, this::inRun);
           }
         });
   }
@@ -427,27 +454,6 @@ public final class BankNode {
       int machines =
           ready() ? follower.view().head().getLayout().getMachinesCount() : config.nodes().size();
       scheduler.sleep(Heartbeats.scaled(SECOND, machines).minus(FIRST_HEARTBEATS));
-    }
-  }
-
-  private void repeat(Chore chore) {
-    String lastProblem = "";
-    while (true) {
-      try {
-        chore.turn().run();
-        lastProblem = "";
-      } catch (CancellationException e) {
-        throw e;
-      } catch (Unavailable | Refusal e) {
-        String problem = "The " + chore.name() + " will be tried again. " + e.getMessage();
-        if (!problem.equals(lastProblem)) {
-          LOG.log(System.Logger.Level.INFO, problem);
-        }
-        lastProblem = problem;
-      } catch (RuntimeException e) {
-        LOG.log(System.Logger.Level.ERROR, "The " + chore.name() + " failed.", e);
-      }
-      scheduler.sleep(chore.pause());
     }
   }
 }

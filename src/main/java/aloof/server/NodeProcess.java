@@ -304,6 +304,7 @@ public final class NodeProcess {
             store.watch(context.endpoint),
             context.scheduler);
     node.recorder().measureWith(UsageSampler.start(TlsNetwork::socketThreads));
+    context.stage = () -> Optional.of(node.stage());
     context.scheduler.start("warm-up", node::warmUp);
     return node;
   }

@@ -33,13 +33,23 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
     greet(network, members, members.size());
     // In a large bank, a connection from each loader to each machine would only burden them.
     BankClient client = folder.client(bank);
-    var _ = folder.scheduler().fork("greet", () -> greet(network, client.likelyPeers(), PINGS));
+    var peers = folder.scheduler().fork("find peers", client::likelyPeers);
+    var _ =
+        folder
+            .scheduler()
+            .fork("greet", () -> greet(network, folder.scheduler().join(peers), PINGS));
     LoadRehearsal.run(this::isDue);
     whenReady.run();
     System.err.println("Waiting for " + marker + ".");
     while (!isDue()) {
       folder.scheduler().sleep(POLL);
     }
+    // A node on this core would otherwise go on with its chores until the files have been read.
+    var _ = peers.thenAccept(machines -> machines.forEach(to -> announce(network, to)));
+  }
+
+  private static void announce(Network network, String machine) {
+    var _ = network.call(machine, BankCalls.DELIVERED, BankCalls.VOID, PING_TIMEOUT);
   }
 
   private boolean isDue() {

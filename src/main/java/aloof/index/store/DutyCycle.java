@@ -13,10 +13,12 @@ final class DutyCycle {
 
   private final Scheduler scheduler;
   private long until;
+  private long failingUntil;
 
   DutyCycle(Scheduler scheduler) {
     this.scheduler = scheduler;
     until = scheduler.nanos();
+    failingUntil = until;
   }
 
   /** Does the work unless it is resting. Work that has given way is followed by no rest. */
@@ -30,7 +32,13 @@ final class DutyCycle {
         });
   }
 
-  /** The same, but only a failure is followed by a rest. */
+  /** The same, but it skips the rest after work that was done. */
+  void atOnce(Runnable work) {
+    until = failingUntil;
+    paced(work);
+  }
+
+  /** The same as {@link #paced}, but only a failure is followed by a rest. */
   void unlessFailing(Runnable work) {
     long start = scheduler.nanos();
     if (start - until < 0) {
@@ -40,6 +48,7 @@ final class DutyCycle {
       work.run();
     } catch (Unavailable e) {
       until = scheduler.nanos() + LONG_REST.toNanos() + TIMES * (scheduler.nanos() - start);
+      failingUntil = until;
       throw e;
     }
   }

@@ -1,7 +1,7 @@
 package aloof.index.store;
 
+import aloof.chore.Stage;
 import aloof.model.Schema;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,20 +22,19 @@ public interface IndexedNode {
   /** Their newest records, under that schema. Empty while the node lacks some. */
   Optional<Shard> newest(List<Integer> partitions);
 
+  /** The same for one partition, but dead rows may count as live, which spares a join of ids. */
+  default Optional<Shard> listed(int partition) {
+    return newest(List.of(partition));
+  }
+
   /** The names of all pieces on the node's disk. */
   Set<String> pieces();
 
   /** By those names, the rows that have been erased in place. The sets are never changed. */
   Map<String, BitSet> erased();
 
-  /** How long ago the node last worked for a run. Zero while it does. */
-  Duration sinceRun();
+  Stage stage();
 
   /** Whether a large load or a compaction is writing to the node. */
   boolean isLoading();
-
-  /** Whether a run is about to start or to go on, though the node is idle. Never true for good. */
-  default boolean isInNight() {
-    return false;
-  }
 }

@@ -1,5 +1,7 @@
 package aloof.index.store;
 
+import aloof.chore.Deadline;
+import aloof.chore.Yielding;
 import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.storage.piece.Disk;
@@ -29,6 +31,13 @@ public final class Indexer {
   /** An index that only a stand-in needed goes this long after its last use, as its pieces do. */
   private static final Duration SPARE_LIFE = Duration.ofMinutes(10);
 
+  /** A busy node only looks this often for erasures that are overdue. */
+  private static final Duration WHILE_BUSY = Duration.ofSeconds(5);
+
+  // A collection stops the whole process.
+  private static final Duration BETWEEN_COLLECTIONS = Duration.ofSeconds(20);
+  private static final Duration COLLECTION_DELAY = Duration.ofMinutes(5);
+
   private final IndexFolder folder;
   private final Memory memory;
   private final IndexStore store;
@@ -37,7 +46,9 @@ public final class Indexer {
   private final SerialQueue turns;
   private final Map<List<Integer>, Upkeep> upkeeps = new HashMap<>();
   private Stock stock = new Stock(Set.of(), Map.of());
+  private final Deadline collections;
   private long collectedAt;
+  private long tendedAt;
 
   /** The disk is a folder of its own. */
   public Indexer(Disk disk, Memory memory, IndexedNode node, Scheduler scheduler) {
@@ -47,7 +58,9 @@ public final class Indexer {
     store = new IndexStore(disk, memory, scheduler);
     folder = store.folder();
     turns = new SerialQueue(scheduler);
+    collections = new Deadline(node::stage, COLLECTION_DELAY, scheduler);
     collectedAt = scheduler.nanos();
+    tendedAt = collectedAt - WHILE_BUSY.toNanos();
   }
 
   public IndexStore store() {
@@ -56,7 +69,10 @@ public final class Indexer {
 
   /** Does what is due. Call it about once a second. */
   public void step() {
-    turns.take(() -> tend(false));
+    if (!node.stage().isBusy() || scheduler.nanos() - tendedAt >= WHILE_BUSY.toNanos()) {
+      tendedAt = scheduler.nanos();
+      turns.take(() -> tend(false));
+    }
   }
 
   /** Erases, now, whatever describes a row that the node no longer has. */
@@ -72,8 +88,7 @@ public final class Indexer {
    */
   public void warmUp(
       double[] scales, LongFunction<List<? extends Rows>> sample, Consumer<Rows> then) {
-    Yielding background =
-        new Yielding(scheduler, 1, () -> node.sinceRun().compareTo(Upkeep.RUN_OVER) < 0);
+    Yielding background = new Yielding(scheduler, 1, () -> node.stage().inRun());
     new WarmUp(store, scales, background).once(sample, node::isLoading, then);
   }
 
@@ -123,8 +138,9 @@ public final class Indexer {
 
   private void collect(boolean now) {
     if (now
-        || (node.sinceRun().compareTo(Upkeep.PAUSE_IN_A_RUN) >= 0
-            && scheduler.nanos() - collectedAt > Upkeep.RUN_OVER.toNanos())) {
+        || (collections.admits()
+            && scheduler.nanos() - collectedAt > BETWEEN_COLLECTIONS.toNanos())) {
+      collections.reset();
       if (memory.collect()) {
         collectedAt = scheduler.nanos();
       }

@@ -1,5 +1,7 @@
 package aloof.index.store;
 
+import aloof.chore.GaveWay;
+import aloof.chore.Yielding;
 import aloof.index.build.Base;
 import aloof.index.build.Oldest;
 import aloof.index.build.RefSet;
@@ -82,7 +84,7 @@ final class Rewriter {
   private void publish() {
     Base next = saver.filed(revision.base());
     if (!slot.replace(base, next)) {
-      throw new Yielding.GaveWay();
+      throw new GaveWay();
     }
     revision.continueFrom(next);
     base = next;

@@ -1,5 +1,6 @@
 package aloof.index.store;
 
+import aloof.chore.Yielding;
 import aloof.index.build.Base;
 import aloof.index.build.Blocks;
 import aloof.index.build.Segment;

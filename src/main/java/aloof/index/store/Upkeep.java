@@ -1,5 +1,9 @@
 package aloof.index.store;
 
+import aloof.chore.Deadline;
+import aloof.chore.GaveWay;
+import aloof.chore.Stage;
+import aloof.chore.Yielding;
 import aloof.index.build.Base;
 import aloof.index.build.Revision;
 import aloof.index.search.Index;
@@ -15,20 +19,22 @@ import java.util.function.Supplier;
 
 /** Decides when one shard's index is brought up to date, tidied and erased. For one thread. */
 final class Upkeep {
-  /** A node that has been left alone for this long may do short work, even if its run goes on. */
-  static final Duration PAUSE_IN_A_RUN = Duration.ofSeconds(1);
-
-  /** Work that reads many records waits this long, so as not to evict what a run has fetched. */
-  static final Duration RUN_OVER = Duration.ofSeconds(20);
-
   /** Tidying reads all references and stores the tree, so it waits for this share to come or go. */
   private static final double WORTH_TIDYING = 1 / 200.0;
 
-  /** It also waits for calm, since a night's run mostly follows its loads. */
-  private static final Duration CALM = Duration.ofMinutes(1);
+  /** It also waits for calm, since the night's slices are about to be spread. */
+  private static final Duration CALM = Duration.ofSeconds(30);
 
-  /** Erased rows wait this long, for others and for their units' turns. */
-  private static final Duration ERASURE_DELAY = Duration.ofMinutes(5);
+  /** But not with this share, as when all pieces are being sorted. A third would cost a build. */
+  private static final double PRESSING = 1 / 8.0;
+
+  /** It gives way to nights for this long, and so do a stand-in's indexes. */
+  private static final Duration TIDYING_DELAY = Duration.ofMinutes(15);
+
+  /** Erased rows wait this long, for others and for their units' turns, and then for a rest. */
+  private static final Duration ERASURE_DUE = Duration.ofMinutes(3);
+
+  private static final Duration ERASURE_OVERDUE = Duration.ofMinutes(5);
 
   /** Loads and changes that never end are waited for this long, and so is an erasure that fails. */
   private static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -44,6 +50,7 @@ final class Upkeep {
   private final Saver saver;
   private final DutyCycle following;
   private final DutyCycle writing;
+  private final Deadline deadline;
 
   // When each of these was last so.
   private long changedAt;
@@ -78,6 +85,7 @@ final class Upkeep {
     saver = new Saver(slot, store.folder(), scheduler);
     following = new DutyCycle(scheduler);
     writing = new DutyCycle(scheduler);
+    deadline = new Deadline(node::stage, TIDYING_DELAY, scheduler);
     erasedAllAt = scheduler.nanos();
     freeOfLoadsAt = erasedAllAt;
     tidyAt = erasedAllAt;
@@ -95,23 +103,31 @@ final class Upkeep {
     observe(stock);
     try {
       if (erasing) {
-        erase(stock);
+        erase(stock, () -> false);
         return;
       }
-      if (!isInRun()) {
-        saver.inspect(listing, !node.isInNight());
+      if (!isBusy()) {
+        saver.inspect(listing, !isNight());
       }
-      if (hasWaited(erasedAllAt, ERASURE_DELAY)) {
-        writing.unlessFailing(() -> erase(stock));
+      if (hasWaited(erasedAllAt, ERASURE_OVERDUE)) {
+        writing.unlessFailing(() -> erase(stock, () -> false));
+      } else if (hasWaited(erasedAllAt, ERASURE_DUE) && !isNight()) {
+        writing.unlessFailing(() -> erase(stock, this::isNight));
       }
-      if (!isInRun()) {
-        following.paced(() -> follow(own));
+      if (deadline.admits() || !isBusy()) {
+        if (node.stage() == Stage.AWAITING_RUN) {
+          // The core is idle, and the run would have to do it.
+          following.atOnce(() -> follow(own));
+        } else {
+          following.paced(() -> follow(own));
+        }
         writing.unlessFailing(() -> write(own));
-        if (own && isIdle()) {
+        if (own && mayFetch()) {
           keepResident();
         }
+        deadline.caughtUp();
       }
-    } catch (Yielding.GaveWay _) {
+    } catch (GaveWay _) {
       // It is still due at the next turn.
     } finally {
       if (erasing || hasWaited(erasedAllAt, PATIENCE)) {
@@ -146,30 +162,38 @@ final class Upkeep {
     return scheduler.nanos() - since >= time.toNanos();
   }
 
-  private boolean isInRun() {
-    return node.sinceRun().compareTo(PAUSE_IN_A_RUN) < 0;
+  private boolean isBusy() {
+    return node.stage().isBusy();
+  }
+
+  private boolean isNight() {
+    return node.stage().isNight();
   }
 
   private boolean isLoading() {
     return node.isLoading() && !hasWaited(freeOfLoadsAt, PATIENCE);
   }
 
-  private boolean isIdle() {
-    return !isLoading() && node.sinceRun().compareTo(RUN_OVER) >= 0;
+  /** Work that reads many records would evict what a run has fetched. */
+  private boolean mayFetch() {
+    return !isLoading() && !isBusy() && !node.stage().inRun();
   }
 
   private boolean isOffDuty() {
-    return !node.isInNight() && isIdle();
+    return deadline.admits() && !isLoading();
   }
 
   private boolean isUntidy() {
     return backlog - tidiedBacklog >= WORTH_TIDYING;
   }
 
-  /** The node's own index takes each load at once, while its pieces are still in memory. */
+  /**
+   * The node's own index takes each load once the node is idle, while its pieces are still in
+   * memory.
+   */
   private void follow(boolean own) {
     Slot.Kept kept = slot.kept();
-    boolean mayBuild = own ? !isLoading() : isOffDuty();
+    boolean mayBuild = own ? mayFetch() : isOffDuty();
     boolean ready =
         current
             && kept != null
@@ -179,10 +203,10 @@ final class Upkeep {
     if (ready || !(mayBuild || (own && !outgrown))) {
       return;
     }
-    Optional<Newest> newest = refresh(own, mayBuild, false);
+    Optional<Newest> newest =
+        refresh(own, mayBuild, false, own ? () -> false : () -> !deadline.admits());
     if (newest.isPresent() && own && mayBuild) {
-      store.preload(
-          newest.get().base, newest.get().shard, yielding(() -> isInRun() || isLoading()));
+      store.preload(newest.get().base, newest.get().shard, yielding(() -> !mayFetch()));
       preloaded = true;
     }
   }
@@ -191,47 +215,52 @@ final class Upkeep {
     Slot.Kept kept = slot.kept();
     if (kept != null && hasWaited(residentAt, PRELOAD_EVERY)) {
       long start = scheduler.nanos();
-      store.keepResident(kept.base(), yielding(() -> isInRun() || isLoading()));
+      store.keepResident(kept.base(), yielding(() -> !mayFetch()));
       // Nodes that share a machine's memory would otherwise keep its disk busy for good.
       residentAt = start + 10 * (scheduler.nanos() - start);
     }
   }
 
   private void write(boolean own) {
+    boolean pressing = backlog - tidiedBacklog >= PRESSING;
+    BooleanSupplier mayTidy = () -> deadline.admits() && (pressing || !isLoading());
     boolean tidying =
         current
             && isUntidy()
-            && isOffDuty()
-            && (hasWaited(changedAt, CALM) || hasWaited(tidyAt, PATIENCE));
+            && mayTidy.getAsBoolean()
+            && (pressing || hasWaited(changedAt, CALM) || hasWaited(tidyAt, PATIENCE));
     if (slot.isStored() && !tidying) {
       return;
     }
     preloaded = false;
-    saver.save(yielding(this::isInRun));
+    saver.save(yielding(() -> isBusy() && !deadline.admits()));
     if (tidying) {
-      refresh(false, false, false).ifPresent(this::tidy);
+      BooleanSupplier inTheWay = () -> !mayTidy.getAsBoolean();
+      refresh(false, false, false, inTheWay).ifPresent(newest -> tidy(newest, inTheWay));
     }
     Slot.Kept kept = slot.kept();
-    if (!own && kept != null) {
+    if (!own && kept != null && !node.stage().inRun()) {
       store.release(kept.base());
     }
   }
 
-  private void tidy(Newest newest) {
+  private void tidy(Newest newest, BooleanSupplier inTheWay) {
     if (newest.revision.needsBuild()) {
       slot.dropIf(kept -> kept.base().hasSegmentsOf(newest.base));
       return;
     }
-    new Rewriter(slot, saver, newest.revision, newest.base, yielding(() -> !isOffDuty())).tidy();
+    new Rewriter(slot, saver, newest.revision, newest.base, yielding(inTheWay)).tidy();
     backlog = newest.revision.backlog();
     tidiedBacklog = backlog;
   }
 
-  /** It is short, so it gives way to nothing. */
-  private void erase(Stock stock) {
-    Newest newest = slot.exceeds(stock) ? refresh(false, !isInRun(), true).orElse(null) : null;
+  private void erase(Stock stock, BooleanSupplier inTheWay) {
+    Newest newest =
+        slot.exceeds(stock)
+            ? refresh(false, !node.stage().inRun(), true, inTheWay).orElse(null)
+            : null;
     if (newest != null) {
-      new Rewriter(slot, saver, newest.revision, newest.base, yielding(() -> false))
+      new Rewriter(slot, saver, newest.revision, newest.base, yielding(inTheWay))
           .erase(stock.gone(newest.base.numbering()));
       erasedAllAt = scheduler.nanos();
     }
@@ -246,8 +275,10 @@ final class Upkeep {
    *
    * @param forRun whether a run may come at any moment, and should find the dead rows masked
    * @param evenBack whether to follow the catalog also to an earlier position
+   * @param inTheWay when to give up, unless a run waits for the result
    */
-  private Optional<Newest> refresh(boolean forRun, boolean mayBuild, boolean evenBack) {
+  private Optional<Newest> refresh(
+      boolean forRun, boolean mayBuild, boolean evenBack, BooleanSupplier inTheWay) {
     Slot.Kept kept = slot.kept();
     return node.newest(partitions)
         // A node that has just started may ask a member that is behind, even one that knows no
@@ -258,12 +289,13 @@ final class Upkeep {
                 slot.turns.take(
                     () ->
                         Objects.equals(kept, slot.kept())
-                            ? moveTo(shard, forRun, mayBuild)
+                            ? moveTo(shard, forRun, mayBuild, inTheWay)
                             : Optional.empty()));
   }
 
-  private Optional<Newest> moveTo(Shard shard, boolean forRun, boolean mayBuild) {
-    Scheduler alone = yielding(() -> false);
+  private Optional<Newest> moveTo(
+      Shard shard, boolean forRun, boolean mayBuild, BooleanSupplier inTheWay) {
+    Scheduler alone = yielding(() -> slot.waiters.isEmpty() && inTheWay.getAsBoolean());
     Slot.Kept kept = slot.kept();
     Optional<Revision> moved = kept == null ? Optional.empty() : store.move(kept, shard, alone);
     outgrown = moved.isEmpty();
@@ -294,7 +326,7 @@ final class Upkeep {
     BooleanSupplier inTheWay =
         () ->
             slot.waiters.isEmpty()
-                ? isLoading() || (!forRun && isInRun())
+                ? isLoading() || (!forRun && !deadline.admits())
                 : !slot.waiters.contains(taker);
     return store.build(
         shard, forRun, new Yielding(scheduler, forRun ? scheduler.cores() : 1, inTheWay));

@@ -1,5 +1,7 @@
 package aloof.index.store;
 
+import aloof.chore.GaveWay;
+import aloof.chore.Yielding;
 import aloof.index.build.Base;
 import aloof.index.build.Blocks;
 import aloof.index.build.Revision;
@@ -70,7 +72,7 @@ final class WarmUp {
       LOG.log(
           System.Logger.Level.INFO,
           "Warmed up in " + (scheduler.nanos() - start) / 1_000_000 + " ms.");
-    } catch (Yielding.GaveWay _) {
+    } catch (GaveWay _) {
       // A run does the rest.
     } catch (Unavailable e) {
       // A piece of an open load may be deleted. Only the first run's speed is at stake.

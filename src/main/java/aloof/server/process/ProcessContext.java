@@ -1,5 +1,6 @@
 package aloof.server.process;
 
+import aloof.chore.Stage;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.CertificateReport;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,9 @@ public final class ProcessContext {
   public final SeatGossip gossip;
   private final AddressCheck addressCheck;
   private final CompletableFuture<?> revocationsFetched;
+
+  /** A node sets it. */
+  public volatile Supplier<Optional<Stage>> stage = Optional::empty;
 
   /**
    * Reads a config and claims the data folder. Nothing listens yet.
@@ -103,7 +108,7 @@ public final class ProcessContext {
         new DiskWatch(
             self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
     scheduler.keep("watch the disk", disk::runForever);
-    scheduler.keep("heap", () -> HeapTrimmer.trimForever(0, scheduler));
+    scheduler.keep("heap", () -> HeapTrimmer.trimForever(() -> stage.get(), scheduler));
     seats = new Seats(site(config), seatingFile(data));
     addressCheck =
         new AddressCheck(

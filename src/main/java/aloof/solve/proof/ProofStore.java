@@ -1,5 +1,6 @@
 package aloof.solve.proof;
 
+import aloof.chore.Yielding;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.index.store.Shelf;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -198,7 +200,9 @@ public final class ProofStore {
     }
     return ProofFile.edited(
         fetched,
-        table -> withoutErased(tidied(table, partition, erasure.node), erasure.node.erased()));
+        table ->
+            withoutErased(
+                tidied(table, partition, erasure.node, scheduler), erasure.node.erased()));
   }
 
   public ProofReply handle(ProofRequest request) {
@@ -250,14 +254,17 @@ public final class ProofStore {
     lastErasure = new Erasure(node, scheduler.nanos());
     // A copy that is being stored just now is not yet marked as changed.
     named.clear();
-    tidy(node);
+    tidy(node, () -> false);
   }
 
   /**
    * Erases the parts of records that the node no longer has, once it has followed those that only
    * moved. It also hands over the files of partitions that have gone to other nodes.
+   *
+   * @param inTheWay when to throw {@link aloof.chore.GaveWay}. Files that are done stay so
    */
-  public void tidy(IndexedNode node) {
+  public void tidy(IndexedNode node, BooleanSupplier inTheWay) {
+    var background = new Yielding(scheduler, 1, inTheWay);
     Set<String> saved = Objects.requireNonNull(shelf).names();
     Set<String> stored = saved.isEmpty() ? Set.of() : node.pieces();
     Map<String, BitSet> erased = node.erased();
@@ -272,8 +279,10 @@ public final class ProofStore {
           && holding.stream().allMatch(other -> scheduler.join(offer(List.of(partition), other)))) {
         file(partition).delete();
       } else if (last == null || !stored.containsAll(last.pieces) || !erased.equals(last.erased)) {
+        background.check();
         ProofTable table =
-            file(partition).rewrite(old -> withoutErased(tidied(old, partition, node), erased));
+            file(partition)
+                .rewrite(old -> withoutErased(tidied(old, partition, node, background), erased));
         named.put(
             partition,
             new Tidied(Set.copyOf(Lists.transform(table.pieces, Part.PieceId::name)), erased));
@@ -292,7 +301,7 @@ public final class ProofStore {
         : table;
   }
 
-  private ProofTable tidied(ProofTable table, int partition, IndexedNode node) {
+  private ProofTable tidied(ProofTable table, int partition, IndexedNode node, Scheduler cores) {
     Set<String> stored = new HashSet<>(node.pieces());
     Predicate<Part.PieceId> gone = piece -> !stored.contains(piece.name());
     List<Boolean> lacks = table.pieces.stream().map(gone::test).toList();
@@ -303,14 +312,13 @@ public final class ProofStore {
     if (holders.of(partition).contains(self)
         && IntStream.range(0, table.size())
             .anyMatch(part -> table.idle(part) == 0 && lacks.get(table.piece(part)))) {
-      Optional<Shard> newest = node.newest(List.of(partition));
+      Optional<Shard> newest = node.listed(partition);
       if (newest.isEmpty()) {
         // The node has yet to fetch its pieces.
         return table;
       }
       newest.get().pieces().forEach(piece -> stored.add(piece.rows().name()));
-      followed =
-          new LiveParts(table, newest.get().schema(), newest.get().pieces()).followed(scheduler);
+      followed = new LiveParts(table, newest.get().schema(), newest.get().pieces()).followed(cores);
     }
     return followed.without(gone, _ -> false);
   }

@@ -133,6 +133,10 @@ public final class BankCalls {
 
   // Served by every node.
   public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, andBackup(ALL));
+
+  /** A loader's word that a night's files have come. */
+  public static final Method<BankVoid, BankVoid> DELIVERED = method("Delivered", VOID, VOID, STAFF);
+
   public static final Method<RoomRequest, RoomReply> ROOM =
       method(
               "Room",

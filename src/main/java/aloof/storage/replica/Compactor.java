@@ -1,5 +1,8 @@
 package aloof.storage.replica;
 
+import aloof.chore.Deadline;
+import aloof.chore.GaveWay;
+import aloof.chore.Night;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -52,9 +55,9 @@ public final class Compactor {
   private static final int PLAN_BYTES_PER_ROW = 8;
 
   /**
-   * A swap changes the pieces under a run's index, so it waits this long for a gap between runs.
+   * A swap changes the pieces under a run's index, so it waits this long for a gap between nights.
    */
-  private static final Duration WAIT_FOR_RUNS = Duration.ofMinutes(5);
+  private static final Duration WAIT_FOR_NIGHTS = Duration.ofMinutes(5);
 
   private static final Duration TURN_POLL = Duration.ofSeconds(1);
 
@@ -65,8 +68,8 @@ public final class Compactor {
   private record Basis(
       List<PieceRef> pieces, List<SnapshotPin> pins, long lastExpiry, long undoableFrom) {}
 
-  /** Work, and the view that it was chosen in. */
-  private record Job(CatalogView view, int partition, Work work) {
+  /** Work, the view that it was chosen in, and whether it goes on in a night. */
+  private record Job(CatalogView view, int partition, Work work, boolean urgent) {
     long compactions() {
       return view.partition(partition).getCompactions();
     }
@@ -82,14 +85,13 @@ public final class Compactor {
   private final PieceFetcher fetcher;
   private final BankCaller peers;
   private final Throttle pace;
-  private final NightWatch night;
+  private final Deadline deadline;
   private final Scheduler scheduler;
   private final Map<Integer, Basis> settled = new HashMap<>();
   private final Map<Integer, Long> wasteSince = new HashMap<>();
   private final Map<Integer, Long> putOffSince = new HashMap<>();
   private final Map<Integer, SharedIds> sharedIds = new ConcurrentHashMap<>();
   private final SpreadTimer spreadTimer = new SpreadTimer(Runtime.getRuntime().maxMemory());
-  private long idleAt;
 
   /**
    * A background rewrite that overlapped a forced one could store rows again after their erasure.
@@ -102,7 +104,7 @@ public final class Compactor {
       PieceFetcher fetcher,
       BankCaller peers,
       Throttle pace,
-      NightWatch night,
+      Night night,
       Scheduler scheduler) {
     this.self = self;
 
@@ -110,17 +112,16 @@ public final class Compactor {
     this.fetcher = fetcher;
     this.peers = peers;
     this.pace = pace;
-    this.night = night;
+    this.deadline = night.deadline(WAIT_FOR_NIGHTS);
     this.scheduler = scheduler;
-    this.idleAt = scheduler.nanos();
     this.rewrites = new SerialQueue(scheduler);
   }
 
-  /** Does at most one job in each partition that has changed. For one thread. */
+  /**
+   * Does at most one job in each partition that has changed. It may throw {@link GaveWay}. For one
+   * thread.
+   */
   public void step() {
-    if (!isInTheWay()) {
-      idleAt = scheduler.nanos();
-    }
     List<Integer> partitions = follower.compactedBy(self);
     CatalogHead head = follower.current(partitions).head();
     Need need = spreadTimer.need(head, scheduler.nanos());
@@ -139,16 +140,13 @@ public final class Compactor {
       pace.spend(need == Need.URGENT ? 0 : bytes(next));
       rewrites.take(() -> rewriteUnlessOvertaken(next));
     }
+    deadline.caughtUp();
   }
 
   /** Those that write nothing, if there are any, since one refused write aborts a whole swap. */
   private static List<Job> freeingFirst(List<Job> jobs) {
     List<Job> freeing = jobs.stream().filter(job -> job.work().bytes() == 0).toList();
     return freeing.isEmpty() ? jobs : freeing;
-  }
-
-  private boolean isInTheWay() {
-    return night.isOn() || pace.inRun();
   }
 
   private static long bytes(List<Job> jobs) {
@@ -177,7 +175,7 @@ public final class Compactor {
     if (basis.equals(settled.get(partition)) && !thorough && !spread) {
       return Optional.empty();
     }
-    if (isInTheWay() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent) {
+    if (!urgent && !deadline.admits()) {
       putOffSince.putIfAbsent(partition, now);
       return Optional.empty();
     }
@@ -202,7 +200,7 @@ public final class Compactor {
     if (work.isEmpty()) {
       settled.put(partition, basis);
     }
-    return work.map(chosen -> new Job(view, partition, chosen));
+    return work.map(chosen -> new Job(view, partition, chosen, urgent));
   }
 
   /**
@@ -231,7 +229,7 @@ public final class Compactor {
     for (int partition : partitions) {
       plan(view, partition)
           .nextJob(true, true)
-          .ifPresent(work -> jobs.add(new Job(view, partition, work)));
+          .ifPresent(work -> jobs.add(new Job(view, partition, work, true)));
     }
     return rewrite(freeingFirst(jobs), true);
   }
@@ -272,7 +270,7 @@ public final class Compactor {
       if (work.isEmpty() || steps == most) {
         return steps;
       }
-      rewrite(List.of(new Job(view, partition, work.get())), true, true);
+      rewrite(List.of(new Job(view, partition, work.get(), true)), true, true);
       view = follower.latest(List.of(partition));
     }
   }
@@ -290,15 +288,17 @@ public final class Compactor {
     if (frees) {
       uploader.freeing();
     }
+    Runnable giveWay = jobs.stream().anyMatch(Job::urgent) ? () -> {} : deadline::check;
     try {
       var swaps = CatalogCommand.Swaps.newBuilder();
       List<PieceRef> outputs = new ArrayList<>();
       for (Job job : jobs) {
         for (Kind kind : Kind.values()) {
-          outputs.addAll(write(job, kind, uploader));
+          outputs.addAll(write(job, kind, uploader, giveWay));
         }
         swaps.addSwaps(swap(job));
       }
+      giveWay.run();
       swaps.setWritten(uploader.written(outputs));
       var swap = CatalogCommand.newBuilder().setSwaps(swaps).setIfLife(jobs.getFirst().life());
       if (command(swap).getResult().getOvertaken()) {
@@ -307,7 +307,7 @@ public final class Compactor {
     } catch (Refusal e) {
       // A cut or another compaction came first, or the swap arrived twice. The next plan will tell.
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
-    } catch (Unavailable e) {
+    } catch (Unavailable | GaveWay e) {
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
       throw e;
     }
@@ -346,12 +346,12 @@ public final class Compactor {
     return swap.build();
   }
 
-  private List<PieceRef> write(Job job, Kind kind, Uploader uploader) {
+  private List<PieceRef> write(Job job, Kind kind, Uploader uploader, Runnable giveWay) {
     var writer =
         new PieceWriter(job.view().head(), kind, job.partition(), uploader, scheduler.randomLong());
     boolean withOrigins = job.work().stripe() >= job.view().undoableFrom();
     return Lists.transform(
-        new Rewrite(job.work().inputs(), kind, withOrigins).into(writer),
+        new Rewrite(job.work().inputs(), kind, withOrigins, giveWay).into(writer),
         ref -> ref.toBuilder().setByTime(true).build());
   }
 

@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import aloof.chore.Night;
+import aloof.chore.Stage;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.model.Schema;
@@ -35,8 +37,7 @@ public final class IndexFeed implements IndexedNode {
   private final CatalogCache follower;
   private final PieceFetcher fetcher;
   private final NodeHoldings holdings;
-  private final Throttle pace;
-  private final NightWatch night;
+  private final Night night;
   private final Scheduler scheduler;
   private final Memo<Set<String>> names = new Memo<>();
   private final Memo<Map<String, BitSet>> erased = new Memo<>();
@@ -52,8 +53,7 @@ public final class IndexFeed implements IndexedNode {
       CatalogCache follower,
       PieceFetcher fetcher,
       NodeHoldings holdings,
-      Throttle pace,
-      NightWatch night,
+      Night night,
       Scheduler scheduler) {
     this.self = self;
 
@@ -62,7 +62,6 @@ public final class IndexFeed implements IndexedNode {
     this.follower = follower;
     this.fetcher = fetcher;
     this.holdings = holdings;
-    this.pace = pace;
     this.night = night;
     this.scheduler = scheduler;
     countedAt = scheduler.nanos();
@@ -113,10 +112,20 @@ public final class IndexFeed implements IndexedNode {
   @Override
   public Optional<Shard> newest(List<Integer> partitions) {
     // Other machines may spread and delete a bundle that this one's view still lists.
-    return follower.retrying(current(partitions), partitions, view -> newest(view, partitions));
+    return follower.retrying(
+        current(partitions), partitions, view -> newest(view, partitions, true));
   }
 
-  private Optional<Shard> newest(CatalogView view, List<Integer> partitions) {
+  /** Only where it answers for the partition does the node know the dead rows anyway. */
+  @Override
+  public Optional<Shard> listed(int partition) {
+    List<Integer> partitions = List.of(partition);
+    boolean leads = follower.ledBy(self).contains(partition);
+    return follower.retrying(
+        current(partitions), partitions, view -> newest(view, partitions, leads));
+  }
+
+  private Optional<Shard> newest(CatalogView view, List<Integer> partitions, boolean joined) {
     long position = view.head().getPosition();
     if (partitions.stream().anyMatch(p -> !fetcher.missing(view.pieces(p, position)).isEmpty())) {
       return Optional.empty();
@@ -127,7 +136,10 @@ public final class IndexFeed implements IndexedNode {
     }
     Schema schema = BankSchemas.inForce(view.head());
     var fit = new SchemaFit(schema);
-    List<SchemaFit.Stored> pieces = holdings.read(view, position, partitions);
+    List<SchemaFit.Stored> pieces =
+        joined
+            ? holdings.read(view, position, partitions)
+            : holdings.readUnjoined(view, partitions.getFirst());
     return fit.fits(pieces)
         ? Optional.of(new Shard(partitions, position, fit.view(pieces), schema))
         : Optional.empty();
@@ -149,13 +161,8 @@ public final class IndexFeed implements IndexedNode {
   }
 
   @Override
-  public Duration sinceRun() {
-    return pace.sinceRun();
-  }
-
-  @Override
-  public boolean isInNight() {
-    return night.isOn();
+  public Stage stage() {
+    return night.stage();
   }
 
   @Override

@@ -80,8 +80,11 @@ public final class LoadChecker {
     endpoint.serve(BankCalls.CHECK_SLICES, (_, request) -> checkSlices(request));
   }
 
-  /** Readies the filters of the partitions whose loads this machine checks. */
-  public void prepare(String self) {
+  /**
+   * Readies the filters of the partitions whose loads this machine checks. {@code giveWay} may
+   * throw.
+   */
+  public void prepare(String self, Runnable giveWay) {
     // Its slices may have been spread since.
     listing = new Memo<>();
     storedKeys.values().forEach(StoredKeys::release);
@@ -91,6 +94,7 @@ public final class LoadChecker {
       return;
     }
     for (int partition : partitions) {
+      giveWay.run();
       List<PieceRef> refs =
           view.pieces(partition, Long.MAX_VALUE).stream()
               .filter(ref -> !ref.getHistory() && !ref.getStamps())

@@ -43,7 +43,6 @@ public final class NodeHoldings implements Holdings {
   private final String self;
   private final CatalogCache follower;
   private final PieceFetcher fetcher;
-  private final Throttle pace;
   private final Scheduler scheduler;
 
   /** A run, the indexer and the preparation often want the same answer, which one then makes. */
@@ -59,15 +58,10 @@ public final class NodeHoldings implements Holdings {
   private long preparedAt;
 
   public NodeHoldings(
-      String self,
-      CatalogCache follower,
-      PieceFetcher fetcher,
-      Throttle pace,
-      Scheduler scheduler) {
+      String self, CatalogCache follower, PieceFetcher fetcher, Scheduler scheduler) {
     this.self = self;
     this.follower = follower;
     this.fetcher = fetcher;
-    this.pace = pace;
     this.scheduler = scheduler;
     this.joins = new SerialQueue(scheduler);
     this.preparedAt = scheduler.nanos() - PREPARE_AT_LEAST_EVERY.toNanos();
@@ -131,7 +125,7 @@ public final class NodeHoldings implements Holdings {
         revision == revisionSeen
             || scheduler.nanos() - preparedAt >= PREPARE_AT_LEAST_EVERY.toNanos();
     revisionSeen = revision;
-    if (revision != revisionPrepared && calm && !pace.inRun()) {
+    if (revision != revisionPrepared && calm) {
       // Fetching pieces is left to the repair, which keeps to its pace.
       List<Integer> whole =
           partitions.stream()
@@ -156,6 +150,24 @@ public final class NodeHoldings implements Holdings {
               .flatMap(List::stream)
               .toList();
         });
+  }
+
+  /** The same without a join of ids, so rows that are dead but not yet erased count as live. */
+  List<Stored> readUnjoined(CatalogView view, int partition) {
+    return fetcher
+        .visible(view, List.of(partition), view.head().getPosition())
+        .getFirst()
+        .reversed()
+        .stream()
+        .filter(listed -> !listed.piece().tombstones())
+        .map(listed -> stored(view, listed, new LiveRows(listed.piece(), listed.piece().erased())))
+        .toList();
+  }
+
+  private static Stored stored(CatalogView view, ListedPiece listed, LiveRows live) {
+    listed.piece().checkResidence();
+    int columns = listed.ref().getColumns();
+    return new Stored(live, listed.piece(), columns, BankSchemas.stored(view.head(), columns));
   }
 
   /** The pieces come newest first, and the answer oldest first. */
@@ -183,9 +195,7 @@ public final class NodeHoldings implements Holdings {
       LiveRows live = merge(earlier.get(piece.name()), piece, died[i]);
       answer.put(piece.name(), new Known(live, expiredBefore[i]));
       if (!piece.tombstones() && live.count() > 0) {
-        piece.checkResidence();
-        int columns = listed.get(i).ref().getColumns();
-        rows.add(new Stored(live, piece, columns, BankSchemas.stored(view.head(), columns)));
+        rows.add(stored(view, listed.get(i), live));
       }
     }
     remember(view, partition, position, answer);

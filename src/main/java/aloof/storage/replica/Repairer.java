@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import aloof.chore.Deadline;
+import aloof.chore.Night;
 import aloof.model.Unavailable;
 import aloof.proto.NodeReport;
 import aloof.proto.PartitionPieces;
@@ -22,13 +24,17 @@ public final class Repairer {
   private static final long SCRUB_LEAST_BYTES = 4096;
   private static final Duration SCRUB_LEAST_SLEEP = Duration.ofMillis(100);
   private static final Duration SCRUB_POLL = Duration.ofSeconds(3);
+  private static final Duration SCRUB_DELAY = Duration.ofMinutes(15);
+
+  /** A silent run is given up early, since damage stays hidden meanwhile. */
+  private static final Duration SCRUB_SILENT_RUN = Duration.ofMinutes(1);
 
   private final String self;
   private final PieceStore store;
   private final CatalogCache follower;
   private final PieceFetcher fetcher;
   private final Throttle pace;
-  private final NightWatch night;
+  private final Deadline scrubs;
   private final Scheduler scheduler;
   private final Memo<NodeReport> inventory = new Memo<>();
   private volatile boolean cannotStore;
@@ -39,14 +45,14 @@ public final class Repairer {
       CatalogCache follower,
       PieceFetcher fetcher,
       Throttle pace,
-      NightWatch night,
+      Night night,
       Scheduler scheduler) {
     this.self = self;
     this.store = store;
     this.follower = follower;
     this.fetcher = fetcher;
     this.pace = pace;
-    this.night = night;
+    scrubs = new Deadline(() -> night.stage(SCRUB_SILENT_RUN), SCRUB_DELAY, scheduler);
     this.scheduler = scheduler;
   }
 
@@ -133,9 +139,10 @@ public final class Repairer {
     long allBytes = 0;
     long owedNanos = 0;
     for (PieceName name : store.names()) {
-      while (night.holdsScrubs()) {
+      while (!scrubs.admits()) {
         scheduler.sleep(SCRUB_POLL);
       }
+      scrubs.caughtUp();
       long bytes = Math.max(SCRUB_LEAST_BYTES, store.scrub(name));
       pace.spend(bytes);
       allBytes += bytes;

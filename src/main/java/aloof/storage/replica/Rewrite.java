@@ -21,14 +21,18 @@ final class Rewrite {
   private static final int ROW_BITS = 16;
   private static final int INPUT_BITS = 23;
   private static final int MOST_DAYS = 1 << 23;
+  private static final int ROWS_AT_ONCE = 8192;
 
   private final List<Input> inputs;
   private final Kind kind;
   private final long[][] times;
   private final long[][] origins;
   private final boolean withOrigins;
+  private final Runnable giveWay;
 
-  Rewrite(List<Input> inputs, Kind kind, boolean withOrigins) {
+  /** {@code giveWay} is run every few milliseconds, and may throw. */
+  Rewrite(List<Input> inputs, Kind kind, boolean withOrigins, Runnable giveWay) {
+    this.giveWay = giveWay;
     this.inputs = inputs;
     this.kind = kind;
     this.withOrigins = withOrigins;
@@ -42,6 +46,9 @@ final class Rewrite {
     for (int i = 0; i < order.length; i++) {
       if (i > 0 && (order[i] ^ order[i - 1]) >> (INPUT_BITS + ROW_BITS) != 0) {
         writer.endLargePieces();
+      }
+      if (i % ROWS_AT_ONCE == 0) {
+        giveWay.run();
       }
       int input = (int) (order[i] >> ROW_BITS) & ((1 << INPUT_BITS) - 1);
       int row = (int) order[i] & ((1 << ROW_BITS) - 1);
@@ -59,6 +66,7 @@ final class Rewrite {
     if (rows.isEmpty()) {
       return LongStream.empty();
     }
+    giveWay.run();
     ListedPiece listed = inputs.get(input).listed();
     if (!kind.tombstones) {
       listed.piece().preload();

@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import aloof.chore.Deadline;
+import aloof.chore.Night;
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.HeldPieces;
@@ -42,13 +44,11 @@ public final class Sweeper {
   private final NodeHoldings holdings;
   private final BankCaller peers;
   private final Throttle pace;
-  private final NightWatch night;
-  private final Scheduler scheduler;
+  private final Deadline releases;
   private final SerialQueue sweeps;
   private final Memo<Map<Integer, List<PieceName>>> grouped = new Memo<>();
   private final Memo<Boolean> allListed = new Memo<>();
   private final Memo<List<PieceRef>> unwiped = new Memo<>();
-  private long releasedAt;
 
   public Sweeper(
       String self,
@@ -57,7 +57,7 @@ public final class Sweeper {
       NodeHoldings holdings,
       BankCaller peers,
       Throttle pace,
-      NightWatch night,
+      Night night,
       Scheduler scheduler) {
     this.self = self;
     this.store = store;
@@ -65,10 +65,8 @@ public final class Sweeper {
     this.holdings = holdings;
     this.peers = peers;
     this.pace = pace;
-    this.night = night;
-    this.scheduler = scheduler;
+    this.releases = night.deadline(RELEASE_DELAY);
     this.sweeps = new SerialQueue(scheduler);
-    this.releasedAt = scheduler.nanos();
   }
 
   /**
@@ -79,12 +77,11 @@ public final class Sweeper {
     sweeps.take(
         () -> {
           dropUnlisted();
-          if ((!store.lingers() && unwiped(follower::current).isEmpty())
-              || !night.inRun()
-              || scheduler.nanos() - releasedAt > RELEASE_DELAY.toNanos()) {
+          boolean due = store.lingers() || !unwiped(follower::current).isEmpty();
+          if (!due || releases.admits()) {
             store.release();
-            releasedAt = scheduler.nanos();
             wipe();
+            releases.reset();
           }
           return this;
         });

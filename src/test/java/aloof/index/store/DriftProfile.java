@@ -2,6 +2,7 @@ package aloof.index.store;
 
 import static aloof.kernel.BlockLayout.WIDTH;
 
+import aloof.chore.Stage;
 import aloof.index.build.Base;
 import aloof.index.build.Blocks;
 import aloof.index.build.Revision;
@@ -26,7 +27,6 @@ import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -287,8 +287,8 @@ public final class DriftProfile implements IndexedNode {
   }
 
   @Override
-  public Duration sinceRun() {
-    return Duration.ofDays(1);
+  public Stage stage() {
+    return Stage.REST;
   }
 
   @Override

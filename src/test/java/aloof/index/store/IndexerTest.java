@@ -311,6 +311,44 @@ class IndexerTest extends SimulatedIndexer {
   }
 
   @Test
+  void codesAreErasedInARestBeforeThatCanFallIntoANight() {
+    idle(3);
+    Set<Long> codes = codesOf(0);
+    node.inNight = true;
+    node.nextNight();
+    idle(200);
+    assertEquals(codes, onDisk(codes));
+    node.inNight = false;
+    idle(2);
+    assertEquals(Set.of(), onDisk(codes));
+  }
+
+  @Test
+  void runsThatNeverPauseDelayTidyingButNotForever() {
+    idle(3);
+    node.sinceRun = Duration.ZERO;
+    writtenBytes = 0;
+    IntStream.range(0, 4).forEach(_ -> node.nextNightWithoutErasure());
+    idle(890);
+    assertEquals(0, writtenBytes);
+    idle(30);
+    assertTrue(writtenBytes > 0);
+  }
+
+  @Test
+  void aPauseInARunStartsNoBuild() {
+    idle(3);
+    node.sinceRun = Duration.ofSeconds(2);
+    IntStream.range(0, 50).forEach(_ -> node.nextNightWithoutErasure());
+    long before = node.indexed.get();
+    idle(100);
+    assertEquals(before, node.indexed.get());
+    node.sinceRun = Duration.ofDays(1);
+    idle(3);
+    assertEquals(0, run());
+  }
+
+  @Test
   void codesAreErasedAlsoIfRunsNeverPause() {
     idle(3);
     Set<Long> codes = codesOf(0);

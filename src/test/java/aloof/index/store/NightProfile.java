@@ -1,5 +1,6 @@
 package aloof.index.store;
 
+import aloof.chore.Stage;
 import aloof.index.build.ArrayReader;
 import aloof.index.build.ArrayWriter;
 import aloof.index.search.Climber;
@@ -240,8 +241,8 @@ public final class NightProfile implements IndexedNode {
   }
 
   @Override
-  public Duration sinceRun() {
-    return Duration.ofDays(1);
+  public Stage stage() {
+    return Stage.REST;
   }
 
   @Override

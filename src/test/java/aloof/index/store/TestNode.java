@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.chore.Stage;
 import aloof.index.search.Climber;
 import aloof.index.search.Index;
 import aloof.index.search.Ranked;
@@ -245,13 +246,11 @@ final class TestNode implements IndexedNode {
   }
 
   @Override
-  public Duration sinceRun() {
-    return sinceRun;
-  }
-
-  @Override
-  public boolean isInNight() {
-    return inNight;
+  public Stage stage() {
+    if (sinceRun.compareTo(Duration.ofSeconds(20)) < 0) {
+      return sinceRun.isZero() ? Stage.SOLVING : Stage.PAUSED;
+    }
+    return inNight ? Stage.AWAITING_RUN : Stage.REST;
   }
 
   @Override

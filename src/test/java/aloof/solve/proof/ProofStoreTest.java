@@ -3,6 +3,7 @@ package aloof.solve.proof;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.chore.Stage;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.index.store.Shelf;
@@ -84,8 +85,8 @@ class ProofStoreTest implements ProofStore.Holders {
     }
 
     @Override
-    public Duration sinceRun() {
-      return Duration.ZERO;
+    public Stage stage() {
+      return Stage.SOLVING;
     }
 
     @Override

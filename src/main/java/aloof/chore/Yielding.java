@@ -1,4 +1,4 @@
-package aloof.index.store;
+package aloof.chore;
 
 import aloof.task.Scheduler;
 import java.time.Duration;
@@ -9,11 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** Computes on so many cores, and gives up between two tasks once it is in the way. */
-record Yielding(Scheduler scheduler, int cores, BooleanSupplier inTheWay) implements Scheduler {
-  /** Work has been given up, to be started again later. */
-  static final class GaveWay extends RuntimeException {}
-
-  void check() {
+public record Yielding(Scheduler scheduler, int cores, BooleanSupplier inTheWay)
+    implements Scheduler {
+  public void check() {
     if (inTheWay.getAsBoolean()) {
       throw new GaveWay();
     }
