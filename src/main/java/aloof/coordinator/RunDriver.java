@@ -370,6 +370,11 @@ final class RunDriver implements RunKeeper {
   }
 
   @Override
+  public long copies() {
+    return progress.getCopies();
+  }
+
+  @Override
   public long logged(String bank) {
     return tally().getBanksList().stream()
         .filter(counted -> counted.getBank().equals(bank))

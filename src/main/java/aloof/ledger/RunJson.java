@@ -66,6 +66,8 @@ public final class RunJson {
       boolean cold,
       @JsonPropertyDescription("From the request to the end.") double seconds,
       int rounds,
+      @JsonPropertyDescription("The pairs of a candidate and a bank that it was sent to.")
+          long copies,
       @JsonPropertyDescription("SHA-256 of the list.") @Nullable String digest,
       @JsonPropertyDescription("Why there is no list.") @Nullable String reason,
       @JsonPropertyDescription("The unreachable banks or, if there are none, the busy ones.")
@@ -221,6 +223,7 @@ public final class RunJson {
         question.getCold(),
         RunResult.seconds(run),
         progress.getRound(),
+        progress.getCopies(),
         listed ? run.getDigest() : null,
         listed || run.getReason().isEmpty() ? null : run.getReason(),
         listed ? null : run.getWaitingForList(),

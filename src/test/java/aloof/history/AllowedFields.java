@@ -34,7 +34,7 @@ final class AllowedFields {
           "AgreedList questions",
           "AgreedQuestion top neighbors window_hours classic per_bank neighbors_before_hours",
           "BankReply bank attempt serial candidates verdicts hopeless lacks_points survey disclose measure"
-              + " certify identify vouchers done keys",
+              + " certify identify vouchers done keys begin advance answers",
           "RungCount name settled open seconds",
           // A bank's own times: fixed codes and means, without its machines.
           "Times spans load pause run",
@@ -49,6 +49,13 @@ final class AllowedFields {
           // Bounds, distances without ids, and digests.
           "SurveyReply records neighborhood records_in_window bounds rungs costs number resting version groups frontier highest lone grouped logged awaits_check"
               + " withheld limit scarce",
+          "BeginReply records neighborhood listable sections layout unchecked features logged",
+          "AdvanceReply batch report",
+          "WaveReport scores open tied withheld limit waiting unchecked rungs ready depth expected"
+              + " crowding doubts lotted",
+          "OwnScores tokens scores",
+          "Crowding centers repeats bound",
+          "Answers answers",
           "Bins bins counts",
           "Hint name worth radius group",
           "Distances counts squares uppers",
@@ -58,6 +65,8 @@ final class AllowedFields {
           // Candidates: the only values, and those sealed.
           "DiscloseReply tokens sealed features bounds squares neighbors groups fresh hints logged"
               + " orphaned_groups",
+          "Batch tokens sealed purpose from to home goal trail",
+          "Trail length digest",
           "Sealed count values prints",
           "KeyReply lacking id giver keys",
           "KeyOffer bank run key signature signer",

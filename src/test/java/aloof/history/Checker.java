@@ -52,8 +52,8 @@ final class Checker {
   /** Counts the solver's rarer paths, to show that a check has taken them. */
   private static void countPaths(Crossing crossing, Findings findings) {
     BankReply reply = crossing.getSent().getSolved();
-    if (crossing.getReceived().getSolve().getMeasure().getDepth() > 0) {
-      findings.count("deep probes", 1);
+    if (reply.getAdvance().getBatch().getFrom() > 0) {
+      findings.count("wider probes", 1);
     }
     int confirmed = crossing.getReceived().getSolve().getConfirm().getHandlesCount();
     if (confirmed > 0) {

@@ -13,10 +13,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.RecordId;
 import aloof.proto.BankReply;
 import aloof.proto.Crossing;
+import aloof.proto.Distances;
 import aloof.proto.Points;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -349,7 +348,12 @@ class CheckerTest {
     events.add(new Event.Logged(++clock, "b", run, List.of("1", "2")));
     assertBreaks(DISCLOSURE);
     Crossing.Builder stalled = traffic.getFirst().toBuilder();
-    stalled.getReceivedBuilder().setCall(7).getSolveBuilder().getDiscloseBuilder().setCount(1);
+    var order = stalled.getReceivedBuilder().setCall(7).getSolveBuilder();
+    order.getAdvanceBuilder().getWaveBuilder().setMost(1).setCounting(true);
+    traffic.add(stalled.build());
+    assertBreaks(DISCLOSURE);
+    traffic.removeLast();
+    order.getAdvanceBuilder().getWaveBuilder().setCounting(false);
     traffic.add(stalled.build());
     assertPasses();
     events.add(new Event.Logged(++clock, "b", run, List.of("1", "2", "3")));
@@ -407,9 +411,9 @@ class CheckerTest {
   @Test
   void aValueInAnyOtherFieldFails() {
     acknowledge(load("b", 2, Math.PI), 2, 0);
-    reply("1", reply -> reply.getSurveyBuilder().addBounds(Math.E));
+    reply("1", reply -> reply.getAdvanceBuilder().getReportBuilder().setDepth(Math.E));
     assertPasses();
-    reply("1", reply -> reply.getSurveyBuilder().addBounds(Math.PI));
+    reply("1", reply -> reply.getAdvanceBuilder().getReportBuilder().setDepth(Math.PI));
     assertBreaks(DISCLOSURE);
   }
 
@@ -424,8 +428,16 @@ class CheckerTest {
 
   @Test
   void moreThanKDistancesFail() {
-    reply("1", reply -> reply.getMeasureBuilder().addCounts(2).addSquares(1).addSquares(4));
-    assertBreaks(DISCLOSURE);
+    var two = Distances.newBuilder().addCounts(2).addSquares(1).addSquares(4);
+    for (Consumer<BankReply.Builder> place :
+        List.<Consumer<BankReply.Builder>>of(
+            reply -> reply.setMeasure(two),
+            reply -> reply.getAnswersBuilder().addAnswers(two),
+            reply -> reply.getAdvanceBuilder().getBatchBuilder().setHome(two))) {
+      traffic.clear();
+      reply("1", place);
+      assertBreaks(DISCLOSURE);
+    }
   }
 
   @Test
@@ -604,10 +616,7 @@ class CheckerTest {
   }
 
   private void disclose(String run, int token, double value) {
-    reply(
-        run,
-        reply ->
-            reply.getDiscloseBuilder().addTokens(ByteString.copyFrom(Ints.toByteArray(token))));
+    reply(run, reply -> reply.getAdvanceBuilder().getBatchBuilder().addTokens(token));
     traffic.add(
         traffic.removeLast().toBuilder()
             .setSealedValues(Points.newBuilder().addWide(value))

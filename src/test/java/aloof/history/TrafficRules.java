@@ -5,10 +5,11 @@ import static aloof.history.Findings.Rule.DISCLOSURE;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Crossing;
-import aloof.proto.DiscloseReply;
 import aloof.proto.FromBank;
 import aloof.proto.Points;
 import aloof.proto.Question;
+import aloof.proto.Wave;
+import aloof.solve.Replies;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -102,7 +103,7 @@ final class TrafficRules {
               new Part(crossing.getBank(), Long.toString(request.getQuestion().getRun())),
               request.getGuidance().getCutoff().getScore());
         }
-        if (request.hasDisclose()) {
+        if (request.hasDisclose() || request.hasAdvance()) {
           rules.unanswered.put(crossing.getBank(), crossing.getReceived().getCall(), request);
         }
       }
@@ -135,7 +136,10 @@ final class TrafficRules {
       return;
     }
     findings.require(
-        Stream.of(reply.getMeasure(), reply.getDisclose().getNeighbors())
+        Stream.concat(
+                Replies.found(reply),
+                Stream.of(
+                    reply.getDisclose().getNeighbors(), reply.getAdvance().getBatch().getHome()))
             .flatMap(distances -> distances.getCountsList().stream())
             .allMatch(n -> n <= question.getNeighbors()),
         DISCLOSURE,
@@ -143,20 +147,24 @@ final class TrafficRules {
         bank,
         question.getRun());
     Part part = new Part(bank, Long.toString(question.getRun()));
-    checkCandidates(part, reply.getDisclose(), sealed);
+    checkCandidates(part, reply, sealed);
     reply.getIdentify().getIdsList().forEach(id -> identified.put(part, id(id)));
   }
 
-  private void checkCandidates(Part part, DiscloseReply candidates, Points sealed) {
+  private void checkCandidates(Part part, BankReply reply, Points sealed) {
+    List<Integer> tokens = Replies.tokens(reply);
     List<Double> points = doubles(sealed);
     int features = history.setup().scales().length;
     boolean whole =
-        points.size() == features * candidates.getTokensCount()
-            && candidates.getTokensList().stream().allMatch(token -> token.size() == Integer.BYTES);
+        points.size() == features * tokens.size()
+            && Stream.concat(
+                    reply.getDisclose().getTokensList().stream(),
+                    reply.getAdvance().getReport().getScores().getTokensList().stream())
+                .allMatch(token -> token.size() == Integer.BYTES);
     findings.require(whole, DISCLOSURE, "%s sent values without tokens", part);
     List<String> log = logs.getOrDefault(part, List.of());
-    for (int i = 0; whole && i < candidates.getTokensCount(); i++) {
-      int token = candidates.getTokens(i).asReadOnlyByteBuffer().getInt();
+    for (int i = 0; whole && i < tokens.size(); i++) {
+      int token = tokens.get(i);
       boolean named = token >= 0 && token < log.size();
       String id = named ? log.get(token) : "token " + token + " of run " + part.run();
       List<Double> scaled = points.subList(i * features, (i + 1) * features);
@@ -170,7 +178,7 @@ final class TrafficRules {
           id,
           part);
     }
-    findings.count("candidates compared", candidates.getTokensCount());
+    findings.count("candidates compared", tokens.size());
   }
 
   /** An id may leave only for the list, or because its record's score is that of a cut-off. */
@@ -242,8 +250,29 @@ final class TrafficRules {
   private long neverSent(Part part) {
     return unanswered.row(part.bank()).values().stream()
         .filter(request -> Long.toString(request.getQuestion().getRun()).equals(part.run()))
-        .mapToLong(request -> request.getDisclose().getCount())
+        .mapToLong(request -> mostLogged(part.bank(), request))
         .sum();
+  }
+
+  /** How many records a request may add to the log. */
+  private long mostLogged(String bank, BankRequest request) {
+    Wave wave = request.getAdvance().getWave();
+    if (!request.hasAdvance()) {
+      return request.getDisclose().getCount();
+    }
+    if (wave.hasRecall() || wave.getCare() == Wave.Care.RECALLING) {
+      // Any that have left before.
+      return leftIn(bank, _ -> true).size();
+    }
+    if (wave.getCounting() || wave.getReleased()) {
+      return 0;
+    }
+    // A bank sizes its own list's part by itself, within its credit.
+    Question question = request.getQuestion();
+    long sent = left.get(new Part(bank, Long.toString(question.getRun()))).size();
+    return question.getPerBank() == 0
+        ? wave.getMost()
+        : Math.max(wave.getMost(), Math.max(20L * question.getPerBank(), 8 * sent));
   }
 
   /** Holds each run that began and ended under a cap to it, however the run ended. */
@@ -302,7 +331,7 @@ final class TrafficRules {
     // A record that was logged and never sent is free too.
     long unsent =
         unanswered.row(cap.bank()).values().stream()
-            .mapToLong(request -> request.getDisclose().getCount())
+            .mapToLong(request -> mostLogged(cap.bank(), request))
             .sum();
     findings.require(
         fresh.size() <= room + unsent,

@@ -14,7 +14,7 @@ public final class InWaves {
   static final Variant VARIANT =
       new Variant(
           "in waves",
-          new Edit("solve/consortium/RunGroup.java", "Boolean.getBoolean(WAVES)", "true"),
+          new Edit("solve/consortium/RunGroup.java", "\"false\"", "\"true\""),
           new Edit("solve/shard/Spread.java", "WAYS = 4", "WAYS = 2"),
           new Edit("solve/shard/HomeBounds.java", "TURN_BEAM = 32_768", "TURN_BEAM = 5"),
           new Edit(

@@ -97,8 +97,8 @@ final class MemoryConsortium implements Banks {
   /** Whether the cap also binds a run's own records, however free they are, as a bank's does. */
   boolean capsOwn;
 
-  /** Whether the ladder goes in waves. */
-  boolean waves = Boolean.getBoolean(RunGroup.WAVES);
+  /** Whether runs go in waves. */
+  boolean waves = RunGroup.IN_WAVES;
 
   /** False is like an allowance of 0. */
   boolean allowsNew = true;
@@ -459,6 +459,12 @@ final class MemoryConsortium implements Banks {
     disclosed.replaceAll((_, ids) -> new LinkedHashSet<>(List.copyOf(ids).reversed()));
   }
 
+  /** Whether no earlier run has let out the record behind a token of this one. */
+  boolean isNew(String bank, int token) {
+    RecordId id = log(bank).ids(runs).get(token);
+    return leftEarlier.getOrDefault(bank, Set.of()).stream().noneMatch(old -> old.id().equals(id));
+  }
+
   /** Those of the last run. */
   List<RecordId> disclosedIds() {
     return disclosed.values().stream().flatMap(Set::stream).toList();
@@ -556,7 +562,7 @@ final class MemoryConsortium implements Banks {
                       keeper,
                       scheduler)
                   .solve()
-              : waves && question.getMethod() == Question.Method.LADDER
+              : waves
                   ? inWaves(question.setRun(runs).setSnapshot(snapshot).build(), keeper)
                   : new RunSolver(
                           question.setRun(runs).setSnapshot(snapshot).build(),

@@ -41,7 +41,7 @@ final class Answerer {
   /** The inquiries that one search can serve together. */
   private record Kind(boolean exhaustive, boolean claims, int first, int sections) {}
 
-  private record Opened(int number, Inquiry inquiry, List<double[]> points) {
+  record Opened(int number, Inquiry inquiry, List<double[]> points) {
     Stream<Search.Query> queries() {
       return IntStream.range(0, points.size())
           .mapToObj(
@@ -72,8 +72,13 @@ final class Answerer {
    * @param charge takes the number of different points in the run so far
    */
   Optional<Answers> answer(Inquiries request, long attempt, RunKey key, LongPredicate charge) {
+    return open(request.getInquiriesList(), key, charge).map(all -> answer(all, attempt));
+  }
+
+  /** The same without any search. */
+  Optional<List<Opened>> open(List<Inquiry> inquiries, RunKey key, LongPredicate charge) {
     List<Opened> all = new ArrayList<>();
-    for (Inquiry inquiry : request.getInquiriesList()) {
+    for (Inquiry inquiry : inquiries) {
       List<double[]> points = key.values(inquiry.getSealed());
       BrokenInvariant.check(
           points.size() == inquiry.getRadiiCount()
@@ -81,9 +86,10 @@ final class Answerer {
           Invariant.SEAL_BROKEN);
       all.add(new Opened(all.size(), inquiry, points));
     }
-    if (!charge.test(count(all))) {
-      return Optional.empty();
-    }
+    return charge.test(count(all)) ? Optional.of(all) : Optional.empty();
+  }
+
+  private Answers answer(List<Opened> all, long attempt) {
     for (Opened one : all) {
       Inquiry inquiry = one.inquiry;
       for (int c = 0; c < inquiry.getScoresCount(); c++) {
@@ -107,7 +113,7 @@ final class Answerer {
                     .fork("answer", () -> search(alike.getKey(), alike.getValue(), answers)))
         .toList()
         .forEach(view.scheduler()::join);
-    return Optional.of(Answers.newBuilder().addAllAnswers(Arrays.asList(answers)).build());
+    return Answers.newBuilder().addAllAnswers(Arrays.asList(answers)).build();
   }
 
   private long count(List<Opened> all) {

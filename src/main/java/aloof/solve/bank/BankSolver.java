@@ -1,6 +1,7 @@
 package aloof.solve.bank;
 
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
@@ -29,7 +30,7 @@ public final class BankSolver {
   private final Notary notary;
   private final Scheduler scheduler;
   private final Map<Long, BankRun> runs = new HashMap<>();
-  private final Map<Long, BankWaves> waves = new HashMap<>();
+  private final Map<Long, BankPart> waves = new HashMap<>();
   private final SerialQueue logging;
   private final Laggards laggards = new Laggards();
   private final Map<Long, Keyring> keyrings = new HashMap<>();
@@ -111,17 +112,24 @@ public final class BankSolver {
   }
 
   /** An earlier term's gateway may have missed what another has logged since. */
-  private BankWaves waves(Question question, Duration allowed) {
+  private BankPart waves(Question question, Duration allowed) {
     long term = machines.term();
-    BankWaves run;
+    BankPart run;
     synchronized (this) {
       run = waves.get(question.getRun());
     }
     if (run != null && run.term >= term) {
       return run;
     }
-    var fresh =
-        new BankWaves(question, view(question), term, log, ownLists, logging, laggards, allowed);
+    BankView view = view(question);
+    BankPart fresh =
+        switch (question.getMethod()) {
+          case LADDER ->
+              new BankWaves(question, view, term, log, ownLists, logging, laggards, allowed);
+          case CLASSIC -> new BankClassic(question, view, term, log, ownLists, logging, laggards);
+          case AUDIT -> new BankAudit(question, view, term, log, ownLists, logging, laggards);
+          case SCORE, UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
+        };
     synchronized (this) {
       ended.check(question.getRun());
       return waves.merge(
@@ -162,7 +170,7 @@ public final class BankSolver {
   /** Drops all that is held for a run that has ended, other banks' candidates included. */
   public void forget(long run) {
     BankRun dropped;
-    BankWaves inWaves;
+    BankPart inWaves;
     synchronized (this) {
       ended.add(run);
       keyrings.remove(run);

@@ -16,6 +16,7 @@ import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.RunScheduler;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -119,7 +120,7 @@ final class Broker {
     var reply = Advance.newBuilder();
     switch (batch.getPurpose()) {
       case PROBE -> probe(batch, all);
-      case SCORE -> score(batch, all);
+      case SCORE, ABSORB -> score(batch, all);
       case PROVE, COVER, SHOW -> reply.addAllClaims(claim(batch, all));
       case UNRECOGNIZED -> throw new BrokenInvariant(Invariant.ANSWER_MISMATCHED);
     }
@@ -156,8 +157,16 @@ final class Broker {
   /** Any radius that holds k records holds the k nearest. */
   private void score(Batch batch, List<Known> all) {
     double[][] lists = Codec.lists(batch.getHome(), all.size(), true).toArray(double[][]::new);
-    double[][] radii = all.stream().map(one -> one.nearest).toArray(double[][]::new);
-    merge(ask(inquiry(batch, radii).setExhaustive(true), route.stretch(0, 1)), lists, true);
+    double[][] radii = new double[lists.length][];
+    Arrays.setAll(radii, c -> all.get(c).nearest.length < k ? lists[c] : all.get(c).nearest);
+    Inquiry.Builder inquiry = inquiry(batch, radii).setExhaustive(true);
+    if (batch.getPurpose() == Batch.Purpose.ABSORB) {
+      all.forEach(one -> inquiry.addHandles(claims.handle(one)));
+      copies += (long) all.size() * (banks.size() - 1);
+      new LazyExchange(bank, banks.size(), k, relay, scheduler).mergeInto(lists, inquiry);
+    } else {
+      merge(ask(inquiry, route.stretch(0, 1)), lists, true);
+    }
     for (int c = 0; c < lists.length; c++) {
       Known one = all.get(c);
       double score = Score.of(lists[c], k);

@@ -34,16 +34,21 @@ final class Claims {
     handles = new Handles(scheduler);
   }
 
+  /** Names a candidate to the other banks, which learn neither its bank nor its token. */
+  long handle(Broker.Known one) {
+    one.handle = one.handle == 0 ? handles.of(count.getAndIncrement()) : one.handle;
+    return one.handle;
+  }
+
   /**
    * One without rings proves nothing, but lets other records cite the candidate. {@code cutoff} is
    * its bank's, or 0.
    */
   Claim of(Broker.Known one, Batch.Purpose purpose, double cutoff) {
-    one.handle = one.handle == 0 ? handles.of(count.getAndIncrement()) : one.handle;
     boolean covers = purpose == Batch.Purpose.COVER;
     var claim =
         Claim.newBuilder()
-            .setHandle(one.handle)
+            .setHandle(handle(one))
             .setPassing(purpose != Batch.Purpose.SHOW || !Reuse.servesAgain(question));
     // While groups fill the waves, the cut-off is far under its end.
     double goal = covers ? Math.max(cutoff, one.homeBound / 2) : cutoff;

@@ -89,6 +89,9 @@ public final class Hub {
   /** The number of the last {@link Wave}. */
   private int orders;
 
+  /** Those that earlier hubs of the run have counted. */
+  private final long earlierCopies;
+
   /** How many shared proofs held as the run began. */
   private long proofs;
 
@@ -106,7 +109,8 @@ public final class Hub {
     calls = new Calls(question, sites, keeper.clock(), this.scheduler);
     standings = new Standings(question.getTop(), calls.names, this::identify);
     sizer = new Sizer(question, calls.names.size());
-    precedent = keeper.precedent();
+    earlierCopies = keeper.copies();
+    precedent = isLadder() ? keeper.precedent() : Optional.empty();
     thrift = new Thrift(question, precedent.map(Precedent::question));
   }
 
@@ -115,7 +119,7 @@ public final class Hub {
    * Unavailable} if it must begin again.
    */
   public Outcome solve() {
-    progress.setRound(keeper.round());
+    progress.setRound(keeper.round()).setCopies(earlierCopies);
     try {
       open();
       Outcome outcome = climb();
@@ -205,7 +209,7 @@ public final class Hub {
       long served = count(Broker::batches);
       long candidates = count(Broker::candidates);
       Wave.Builder wave = order();
-      List<WaveReport> reports = wave(wave);
+      List<WaveReport> reports = isLadder() ? wave(wave) : round(wave);
       boolean moved =
           take(reports, (int) (count(Broker::candidates) - candidates))
               || count(Broker::batches) > served;
@@ -242,6 +246,18 @@ public final class Hub {
 
     wave.setSenders(senders());
     keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
+    return send(wave, bank -> shares[bank]);
+  }
+
+  private boolean isLadder() {
+    return question.getMethod() == Question.Method.LADDER;
+  }
+
+  /** A wave of an audit or of the classic method. */
+  private List<WaveReport> round(Wave.Builder wave) {
+    keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
+    wave.setWidth(Rounds.size(question, wave.getMissing(), count(Broker::candidates)));
+    int[] shares = Rounds.divide(question, wave, send(wave.clone().setCounting(true), _ -> 0));
     return send(wave, bank -> shares[bank]);
   }
 
@@ -308,6 +324,8 @@ public final class Hub {
 
         wave.setReleased(true);
         advance = broker.serve(reply.getBatch());
+      } else if (question.getMethod() == Question.Method.CLASSIC) {
+        throw new Unavailable("A gateway has taken over, and needs all candidates again.");
       } else {
         var _ = begin(broker.bank, broker.recap());
         advance = Advance.newBuilder();
@@ -344,6 +362,7 @@ public final class Hub {
       standings.breakTies();
     }
     tally(Lists.transform(reports, WaveReport::getRungsList));
+    progress.setCopies(earlierCopies + count(Broker::copies));
     if (left > 0 || !fresh.isEmpty()) {
       progress.setRound(progress.getRound() + 1);
       report(List.of());

@@ -15,18 +15,19 @@ import java.util.function.Supplier;
 /**
  * Solves the runs that were asked together. A lone run is a group of one.
  *
- * <p>They draw on one cap, and what each needs shows only as it goes. Side by side, all could end
- * at a cap that has room for some. So they take turns.
+ * <p>They draw on one cap, and what each needs shows only as it goes. All could end at a cap that
+ * has room for some, so they have an order. The ladder's go side by side, and each leaves half of a
+ * bank's room to those before it. The classic method's take turns, since each fills the heap.
  */
 public final class RunGroup {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
 
   /**
-   * The system property by which a coordinator solves the ladder's runs in waves, side by side.
-   * That takes fewer rounds and bytes. It is off until the waves let as few records out on all
-   * data: journal/waves.md.
+   * Whether a coordinator solves runs in waves. {@code -Daloof.waves=false} brings back the rounds
+   * of 0.6.0, which take longer but may let fewer records out of a cold run: journal/waves.md.
    */
-  public static final String WAVES = "aloof.waves";
+  public static final boolean IN_WAVES =
+      Boolean.parseBoolean(System.getProperty("aloof.waves", "false"));
 
   private static final Duration RETRY = Duration.ofMillis(200);
 
@@ -65,15 +66,14 @@ public final class RunGroup {
   }
 
   private Outcome solve(Member member, CompletableFuture<?> turn) {
-    boolean waves =
-        Boolean.getBoolean(WAVES) && member.question.getMethod() == Question.Method.LADDER;
+    boolean sideBySide = IN_WAVES && member.question.getMethod() == Question.Method.LADDER;
     while (!member.keeper.stopped()) {
-      if (!waves && !turn.isDone()) {
+      if (!sideBySide && !turn.isDone()) {
         scheduler.await(turn, RETRY);
         continue;
       }
       try {
-        return waves
+        return IN_WAVES
             ? new Hub(member.question, member.banks, member.keeper, turn, scheduler).solve()
             : new RunSolver(member.question, member.banks, member.keeper, planners.get(), scheduler)
                 .solve();

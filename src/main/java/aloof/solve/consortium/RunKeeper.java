@@ -25,6 +25,11 @@ public interface RunKeeper {
     return 0;
   }
 
+  /** See {@code Progress.copies}: the last count that was reported or saved. */
+  default long copies() {
+    return 0;
+  }
+
   /** How many records a bank has said that it logged in this run, to this or an earlier solver. */
   default long logged(String bank) {
     return 0;

@@ -48,6 +48,7 @@ public final class ScoreSolver {
   private final RunKeeper keeper;
   private final Scheduler scheduler;
   private final long attempt;
+  private final Progress.Builder progress = Progress.newBuilder();
   private long serial;
 
   public ScoreSolver(
@@ -90,7 +91,7 @@ public final class ScoreSolver {
     }
     long records = replies.stream().mapToLong(reply -> reply.getSurvey().getRecords()).sum();
     Score.requireNeighbors(records, question.getNeighbors());
-    keeper.report(Progress.newBuilder().setRecords(records).setRound(1).build());
+    keeper.report(progress.setRecords(records).setRound(1).build());
   }
 
   /** The owner makes the key in the same step. */
@@ -114,6 +115,8 @@ public final class ScoreSolver {
     own.getSealedList().forEach(batch -> measure.addSealed(batch.toBuilder().clearPrints()));
     Arrays.stream(lists).forEach(list -> measure.addRadii(Codec.upper(Squares.radius(list, k))));
     List<String> others = banks.names().stream().filter(bank -> !bank.equals(owner)).toList();
+    keeper.report(
+        progress.setCopies(keeper.copies() + (long) lists.length * others.size()).build());
     for (BankReply reply :
         ask(others, BankRequest.newBuilder().setMeasure(measure), keys::request)) {
       if (reply.getKeys().hasLacking()) {

@@ -1,0 +1,134 @@
+package aloof.solve.bank;
+
+import aloof.model.RecordId;
+import aloof.model.Score;
+import aloof.model.Squares;
+import aloof.proto.AdvanceReply;
+import aloof.proto.BankRequest;
+import aloof.proto.Batch;
+import aloof.proto.BeginReply;
+import aloof.proto.EntryMessage;
+import aloof.proto.Question;
+import aloof.proto.ShardFetch;
+import aloof.proto.ShardRequest;
+import aloof.proto.Wave;
+import aloof.proto.WaveReport;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Histogram;
+import aloof.solve.protocol.Offer;
+import aloof.solve.protocol.Rung;
+import aloof.task.SerialQueue;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * A method without rungs at a gateway. In each wave the records with the highest bounds leave, and
+ * all banks search exactly for them.
+ */
+abstract class BankRounds extends BankPart {
+  final Answerer answerer;
+
+  /** The wave that is under way, or 0. */
+  private int wave;
+
+  /** Those that the last count has found ready to leave, in that order. */
+  private List<Contender> counted = List.of();
+
+  BankRounds(
+      Question question,
+      BankView view,
+      long term,
+      DisclosureLog log,
+      OwnLists ownLists,
+      SerialQueue logging,
+      Laggards laggards) {
+    super(question, view, term, log, ownLists, logging, laggards);
+    answerer = new Answerer(view, ring, (_, _) -> {});
+  }
+
+  /** Finds the open records with the highest bounds: about so many, if there are. */
+  abstract void look(int wanted);
+
+  /** Those that it has found and that are still open, in the list's order. */
+  abstract List<Contender> found();
+
+  /** Each record's nearest k + 1 squares in the bank, exactly. */
+  abstract List<double[]> searchAtHome(List<Contender> records);
+
+  abstract Batch.Purpose purpose();
+
+  /** Whether a record that has left is yet to go to this hub. */
+  abstract boolean isDue(Contender one);
+
+  @Override
+  final void openShards() {
+    var _ = ring.ask(_ -> true, _ -> ShardRequest.newBuilder().setFetch(ShardFetch.newBuilder()));
+  }
+
+  @Override
+  void follow(long hub, BeginReply.Builder reply) {
+    wave = 0;
+  }
+
+  @Override
+  final AdvanceReply advance(BankRequest request, RunKey key) {
+    Wave order = request.getAdvance().getWave();
+    EntryMessage shared = request.getGuidance().getCutoff();
+    if (wave != order.getNumber()) {
+      start(order, shared);
+      wave = order.getNumber();
+    }
+    List<Contender> due =
+        contenders.left.stream()
+            .filter(one -> !order.getCounting() && isDue(one))
+            .limit(Codec.batchLimit(view.schema().size(), view.k()))
+            .toList();
+    if (due.isEmpty()) {
+      Histogram bounds = new Histogram();
+      counted.forEach(one -> bounds.add(Offer.blurred(one.bound), 1));
+      var report = WaveReport.newBuilder().setReady(bounds.toMessage());
+      return AdvanceReply.newBuilder().setReport(finished(report, order, shared, found())).build();
+    }
+    ready(due);
+    due.forEach(one -> one.step++);
+    var batch =
+        Batch.newBuilder()
+            .setPurpose(purpose())
+            .setHome(Codec.distances(Lists.transform(due, one -> one.home), true));
+    return AdvanceReply.newBuilder().setBatch(sealed(new Cascade.Parcel(due, batch), key)).build();
+  }
+
+  private void start(Wave order, EntryMessage shared) {
+    gate.catchUp(0);
+    // What has left before goes first, so a failover lets out nothing more.
+    if (order.getReleased() || gate.isOwed()) {
+      counted = List.of();
+    } else if (order.getCounting()) {
+      look(order.getWidth());
+      counted =
+          found().stream()
+              .filter(one -> !one.hasLeft() && one.bound >= order.getLeast())
+              .filter(waitsForName(order, shared).negate())
+              .limit(order.getWidth())
+              .toList();
+    } else {
+      gate.release(counted.subList(0, Math.min(counted.size(), order.getMost())), order);
+      counted = List.of();
+    }
+  }
+
+  /** Searches at home for those of some records that it hasn't yet. */
+  final void ready(List<Contender> records) {
+    List<Contender> fresh = records.stream().filter(one -> one.step < HomeLadder.READY).toList();
+    List<double[]> lists = searchAtHome(fresh);
+    Predicate<RecordId> findsItself = view.neighborsAmong(Lists.transform(fresh, one -> one.id));
+    for (int r = 0; r < fresh.size(); r++) {
+      Contender one = fresh.get(r);
+      double[] list = findsItself.test(one.id) ? Squares.withoutSelf(lists.get(r)) : lists.get(r);
+      one.home = Squares.within(list, Double.POSITIVE_INFINITY, view.k());
+      one.lower(Score.of(one.home, view.k()), Rung.EXACT);
+      one.step = HomeLadder.READY;
+    }
+  }
+}
