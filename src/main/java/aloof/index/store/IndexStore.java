@@ -8,6 +8,7 @@ import aloof.index.search.Index;
 import aloof.kernel.BlockLayout;
 import aloof.model.LiveRows;
 import aloof.model.Rows;
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.storage.piece.Disk;
 import aloof.task.Scheduler;
@@ -107,6 +108,16 @@ public final class IndexStore {
   public Index open(Shard shard, long run, boolean cold) {
     // Outside a run, such as for an explanation, the schema may be an old one.
     return open(shard, run, cold, run == 0);
+  }
+
+  /** Whether it has an index of these partitions to start from, in memory or on disk. */
+  public boolean keeps(List<Integer> partitions, Schema schema) {
+    Slot slot = slot(partitions);
+    Slot.Kept kept =
+        folder == null || temporary || slot.isLoaded()
+            ? slot.kept()
+            : slot.turns.take(() -> slot.load(folder)).kept();
+    return kept != null && kept.serves(schema) && kept.base().isSound();
   }
 
   /** The same for a run beside the schedule, which displaces nothing that the night leans on. */

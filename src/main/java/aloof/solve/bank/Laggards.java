@@ -1,49 +1,81 @@
 package aloof.solve.bank;
 
 import com.google.common.math.Quantiles;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The machines whose searches have lately taken longest. Every step waits for its last machine, and
- * these have enough to do with their own records and the exact searches. So probes leave them out.
- * It outlasts a run, since a slow processor or a crowded host does too. Safe for many threads.
+ * The machines whose searches have lately taken longest. Every step waits for its last machine, so
+ * probes leave these out, and {@link Reserves} take some of their exact searches. It outlasts a
+ * run, since a slow processor or a crowded host does too. Safe for many threads.
  */
 final class Laggards {
-  /** A probe goes without one machine in this many, at most. */
+  /** One machine in this many can be a laggard. */
   private static final int ONE_IN = 10;
+
+  /** Even a small bank can have this many, as long as they are a third of it at most. */
+  private static final int FEW = 2;
 
   /** The least that a laggard takes, in medians. */
   private static final double LAG = 1.4;
 
+  /** It stays one down to here, since its helpers raise a small bank's median. */
+  private static final double RECOVERED = 1.2;
+
+  /** A longer time is a pause. So a laggard keeps some searches, which show when it recovers. */
+  private static final double MOST_LAG = 4;
+
   /** A shorter search says more of the machine's other work than of its speed. */
   private static final long LEAST_MICROS = 50_000;
 
-  /** The weight of the latest search. */
-  private static final double WEIGHT = 0.3;
+  /** A search's weight falls to 1/e once the median node has searched for this long since. */
+  private static final double MEMORY_MICROS = 4e6;
 
-  /** By node: its searches' times, in medians. */
-  private final Map<String, Double> lags = new TreeMap<>();
+  /** A node begins as if it had kept pace for this long, so that no single hiccup marks it. */
+  private static final double CREDIT_MICROS = 500_000;
+
+  /** Fading sums of a node's times, and of the medians of the same searches. */
+  private record Times(double own, double medians, boolean lagging) {
+    static final Times FIRST = new Times(CREDIT_MICROS, CREDIT_MICROS, false);
+
+    Times after(double time, double median) {
+      double weight = Math.exp(-median / MEMORY_MICROS);
+      double ownNow = weight * own + Math.min(time, MOST_LAG * median);
+      double mediansNow = weight * medians + median;
+      return new Times(ownNow, mediansNow, ownNow >= (lagging ? RECOVERED : LAG) * mediansNow);
+    }
+
+    double lag() {
+      return own / medians;
+    }
+  }
+
+  private final Map<String, Times> times = new TreeMap<>();
 
   /** Takes the times that some nodes took for the same search. */
   synchronized void observe(Map<String, Long> micros) {
-    double median = micros.size() < ONE_IN ? 0 : Quantiles.median().compute(micros.values());
+    double median = micros.size() < 3 ? 0 : Quantiles.median().compute(micros.values());
     if (median >= LEAST_MICROS) {
       micros.forEach(
           (node, time) ->
-              lags.merge(node, (double) time / median, (old, now) -> old + WEIGHT * (now - old)));
+              times.put(node, times.getOrDefault(node, Times.FIRST).after((double) time, median)));
     }
   }
 
   /** Of a bank with so many sections. */
   synchronized Set<String> slowest(int sections) {
-    return lags.entrySet().stream()
-        .filter(lag -> lag.getValue() >= LAG)
-        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
-        .limit(sections / ONE_IN)
-        .map(Map.Entry::getKey)
+    return times.keySet().stream()
+        .filter(node -> times.getOrDefault(node, Times.FIRST).lagging)
+        .sorted(Comparator.comparingDouble(this::lag).reversed())
+        .limit(Math.max(sections / ONE_IN, Math.min(FEW, sections / 3)))
         .collect(Collectors.toSet());
+  }
+
+  /** How many times as long as the median a node's searches take. */
+  synchronized double lag(String node) {
+    return times.getOrDefault(node, Times.FIRST).lag();
   }
 }

@@ -13,6 +13,7 @@ import aloof.proto.ShardRequest;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.Silence;
 import aloof.solve.shard.HomeBounds;
 import aloof.solve.shard.Spread;
 import com.google.common.collect.Lists;
@@ -45,12 +46,16 @@ final class Ring {
   /** A large bank's searches go in parts of this size, so that the tree's levels work at once. */
   private static final int PART = 4096;
 
+  /** The tree goes around a dead or silent node by itself. This is for whatever it can't see. */
+  private static final Duration UNFIT_WAIT = Duration.ofSeconds(10);
+
   /** What a search has found for each query, and the best seats that it offers. */
   record Found(List<double[]> lists, List<Adoption> seats) {}
 
   private final BankView view;
   private final long term;
   private final Laggards laggards;
+  private final Reserves reserves;
   private final Spread spread;
   private final AtomicInteger turn = new AtomicInteger();
 
@@ -62,7 +67,10 @@ final class Ring {
     this.laggards = laggards;
     this.view = view;
     this.term = term;
-    spread = new Spread(view.machines(), view.scheduler());
+    var silence = new Silence(view.machines(), view.scheduler());
+    spread = new Spread(view.machines(), silence, view.scheduler());
+    reserves = new Reserves(view, laggards, silence);
+    view.shards().relyOn(reserves);
     sections = new ArrayList<>(Collections.nCopies(size(), Section.getDefaultInstance()));
     records = new long[size()];
   }
@@ -84,15 +92,34 @@ final class Ring {
   /** All sections twice, so that any span around the ring is a part of the list. */
   synchronized List<Section> twice() {
     Set<String> slowest = laggards.slowest(size());
-    List<Section> once =
-        sections.stream()
-            .map(
-                section ->
-                    slowest.contains(node(section))
-                        ? section.toBuilder().setLagging(true).build()
-                        : section)
-            .toList();
+    List<Section> once = sections.stream().map(section -> eased(section, slowest)).toList();
     return Collections.nCopies(2, once).stream().flatMap(List::stream).toList();
+  }
+
+  /** Stand-ins have their own sections too, so like a slow node they are spared the probes. */
+  private Section eased(Section section, Set<String> slowest) {
+    if (!isWhole(section) || !isFit(section)) {
+      return section.toBuilder().setLagging(true).build();
+    }
+    if (!slowest.contains(node(section))) {
+      return section;
+    }
+    // With this share it takes as long as the median node, which in a small bank is a helper.
+    var eased = section.toBuilder().setLagging(true).setKept(1 / laggards.lag(node(section)));
+    reserves
+        .helpers(section.getNumber())
+        .forEach(
+            shard ->
+                eased
+                    .addHelpersBuilder()
+                    .setNode(shard.node())
+                    .addAllPartitions(shard.partitions()));
+    return eased.build();
+  }
+
+  private boolean isWhole(Section section) {
+    return node(section).equals(view.shards().first(section.getNumber()).node())
+        && section.getHoldersCount() == 1;
   }
 
   private static String node(Section section) {
@@ -127,6 +154,7 @@ final class Ring {
     if (view.machines().term() != term) {
       throw new Unavailable("This member no longer leads the bank.");
     }
+    reserves.watch(List.of());
   }
 
   /** The section whose node spreads the next step that may begin anywhere. */
@@ -179,7 +207,7 @@ final class Ring {
         if (request.hasSearch()) {
           laggards.observe(
               fit.stream()
-                  .filter(section -> reached.containsWaits(section.getNumber()))
+                  .filter(section -> isWhole(section) && reached.containsWaits(section.getNumber()))
                   .collect(
                       Collectors.toMap(
                           Ring::node,
@@ -191,11 +219,15 @@ final class Ring {
     }
   }
 
-  /** False once a node has gone that the reply may be waiting for. */
+  /** False once a node has long been gone that the reply may be waiting for. */
   private boolean isAnswered(CompletableFuture<ShardReply> reply, List<Section> asked) {
+    long fitAt = view.scheduler().nanos();
     while (!view.scheduler().await(reply, POLL)) {
       check();
-      if (!asked.stream().allMatch(this::isFit)) {
+      long now = view.scheduler().nanos();
+      if (asked.stream().allMatch(this::isFit)) {
+        fitAt = now;
+      } else if (now - fitAt >= UNFIT_WAIT.toNanos()) {
         return false;
       }
     }

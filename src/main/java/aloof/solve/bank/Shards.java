@@ -17,6 +17,7 @@ import aloof.solve.region.Sections;
 import aloof.task.Signal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -40,14 +41,31 @@ import org.jspecify.annotations.Nullable;
  * lags.
  *
  * <p>Silence and lateness also come from overload, which a new stand-in's index would add to. So a
- * node only becomes a stand-in while it has nothing else to do and the trouble lasts. Safe for many
- * threads.
+ * node only becomes a stand-in while it has nothing else to do and the trouble lasts, unless a
+ * {@link Relief} has it ready. Safe for many threads.
  */
 final class Shards implements Sections {
   /** Some partitions on one node. */
   record Shard(String node, List<Integer> partitions) {}
 
   record Reply(Shard shard, ShardReply message) {}
+
+  /** Knows of stand-ins that have their indexes open. It never blocks. */
+  interface Relief {
+    Relief NONE = new Relief() {};
+
+    /** Is called often during a wait, with the sections that have fallen behind most others. */
+    default void watch(Collection<Integer> late) {}
+
+    default boolean isReady(int partition, String node) {
+      return false;
+    }
+
+    /** Whether to ask them for a section now. */
+    default boolean replaces(int section) {
+      return false;
+    }
+  }
 
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -80,10 +98,12 @@ final class Shards implements Sections {
   private final long position;
   private final Cutoff cutoff;
   private final List<Section> sections;
+  private final List<Shard> firsts;
 
   private final Signal answered;
   private volatile Duration minLag = MIN_LAG;
   private volatile Set<String> avoided = Set.of();
+  private volatile Relief relief = Relief.NONE;
 
   Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
     this.question = question.toBuilder().clearAudit().build();
@@ -103,11 +123,25 @@ final class Shards implements Sections {
     byNode.forEach(
         (node, section) -> section.whole = new Shard(node, List.copyOf(section.partitions)));
     sections = List.copyOf(byNode.values());
+    firsts = sections.stream().map(section -> Objects.requireNonNull(section.whole)).toList();
   }
 
   @Override
   public int count() {
     return sections.size();
+  }
+
+  /** A section's first choice, whether or not it has been replaced. */
+  Shard first(int section) {
+    return firsts.get(section);
+  }
+
+  boolean isCold() {
+    return question.getCold();
+  }
+
+  void relyOn(Relief given) {
+    relief = given;
   }
 
   /** From now on, a node that only lags is waited for longer. */
@@ -202,6 +236,8 @@ final class Shards implements Sections {
                 3 * median,
                 median + Math.max(minLag.plus(machines.standInTime()).toNanos(), indexNanos()));
       }
+      boolean behind = patience < Long.MAX_VALUE && scheduler.nanos() - start >= POLL.toNanos();
+      relief.watch(behind ? open.stream().map(asking -> asking.number).toList() : List.of());
       scheduler.await(wake, POLL);
     }
   }
@@ -317,7 +353,7 @@ final class Shards implements Sections {
         if (reply != null) {
           return List.of(reply);
         }
-        if (!whole.troubled(patience)) {
+        if (!whole.troubled(patience) && !relief.replaces(number)) {
           return List.of();
         }
       }
@@ -449,6 +485,7 @@ final class Shards implements Sections {
             .filter(
                 node ->
                     node.equals(usual)
+                        || relief.isReady(partitions.getFirst(), node)
                         || (workload.canStandIn(node) && (fetch || copies.contains(node))))
             .filter(node -> calls.stream().noneMatch(call -> call.shard.node.equals(node)))
             .limit(COPIES)

@@ -53,6 +53,8 @@ final class NodeRun {
    */
   record Heap(ObjLongConsumer<List<Integer>> classic, Runnable ladder, WorkingMemory.Gate gate) {}
 
+  private record Key(List<Integer> partitions, boolean helping) {}
+
   private final NodeSolver.Parts parts;
   private final Schema schema;
   private final Nodes nodes;
@@ -61,7 +63,7 @@ final class NodeRun {
   private final Heap heap;
   private final Marks marks;
   private final RunScheduler scheduler;
-  private final Map<List<Integer>, CompletableFuture<ShardRun>> shards = new HashMap<>();
+  private final Map<Key, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
   /** By the bank's sections of partitions, on which a region's lists depend, and then by number. */
   private final Map<List<Integer>, Map<Integer, Region>> regions = new HashMap<>();
@@ -124,6 +126,9 @@ final class NodeRun {
                   schema,
                   scheduler));
     }
+    if (request.getPrepare() && !parts.indexes().keeps(request.getPartitionsList(), schema)) {
+      return ShardReply.getDefaultInstance();
+    }
     return onShard(
         request,
         request.getPartitionsList(),
@@ -144,7 +149,7 @@ final class NodeRun {
 
   private ShardReply onShard(
       ShardRequest request, List<Integer> partitions, Function<ShardRun, ShardReply> step) {
-    List<Integer> key = List.copyOf(partitions);
+    Key key = new Key(List.copyOf(partitions), request.getHelping());
     CompletableFuture<ShardRun> shard;
     boolean fresh;
     long run = request.getQuestion().getRun();
@@ -154,7 +159,7 @@ final class NodeRun {
     }
     try {
       if (fresh) {
-        shard.complete(marks.during(run, Phase.INDEXES, () -> open(request, key)));
+        shard.complete(marks.during(run, Phase.INDEXES, () -> open(request, key.partitions)));
       }
       ShardRun opened = scheduler.join(shard);
       return marks.during(run, phase(request), () -> step.apply(opened));
@@ -201,7 +206,7 @@ final class NodeRun {
         schema,
         pieces,
         index,
-        new ShardProofs(question, schema, byPartition, index, proofs(question), scheduler),
+        new ShardProofs(question, schema, byPartition, index, proofs(request), scheduler),
         new ShardRun.Opening(scheduler.nanos() - start, scheduler.cpuNanos() - cpuBefore),
         planner,
         bytes -> heap.classic.accept(partitions, bytes),
@@ -209,9 +214,15 @@ final class NodeRun {
         scheduler);
   }
 
-  /** Scores and explanations use none, and opening the kept ones calls each partition's holders. */
-  private ProofStore proofs(Question question) {
-    return question.getRun() == 0 || question.getMethod() == Question.Method.SCORE
+  /**
+   * Scores, explanations and helpers use none, and opening the kept ones calls each partition's
+   * holders.
+   */
+  private ProofStore proofs(ShardRequest request) {
+    Question question = request.getQuestion();
+    return question.getRun() == 0
+            || question.getMethod() == Question.Method.SCORE
+            || request.getHelping()
         ? ProofStore.inMemory(scheduler)
         : parts.proofs();
   }

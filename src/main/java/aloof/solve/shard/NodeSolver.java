@@ -146,6 +146,10 @@ public final class NodeSolver {
 
   private ShardReply answer(ShardRequest request) {
     long run = request.getQuestion().getRun();
+    if (request.getStepCase() == ShardRequest.StepCase.STEP_NOT_SET) {
+      // See Silence.
+      return ShardReply.getDefaultInstance();
+    }
     if (request.getForget()) {
       forget(run);
       return ShardReply.getDefaultInstance();

@@ -153,6 +153,7 @@ public final class ShardRun {
                           request.getRecall(), listable, Codec.batchLimit(schema.size(), 0)));
           case FETCH ->
               unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
+          case PREPARE -> ShardReply.newBuilder().setPrepared(true);
           case FORGET, LIFT, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
         };
     return counted(reply);

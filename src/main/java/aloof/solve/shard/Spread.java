@@ -9,10 +9,8 @@ import aloof.proto.ShardRequest;
 import aloof.solve.proof.WitnessCounts;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.Silence;
 import aloof.task.Scheduler;
-import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +22,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Takes one step to a span of a bank's sections, and merges their replies.
@@ -33,45 +30,32 @@ import java.util.function.Supplier;
  * and each of them answers for the sections up to the next. So a step is sent a dozen times at most
  * by any node of 256, and a node calls the same dozen wherever the span begins.
  *
- * <p>A section answers whole or is named as missed, and none is asked twice. So the merged reply
- * counts no record twice, and it is for the caller to do without the missed ones or to ask again.
+ * <p>A section answers whole or is named as missed. So the merged reply counts no record twice, and
+ * it is for the caller to do without the missed ones or to ask again. {@link Gathering} says who is
+ * waited for.
  */
 public final class Spread {
   static final int WAYS = 4;
 
-  /** A probe waits for each level of the tree this long, or as long as its own part took. */
-  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
-
-  private record Branch(List<Section> span, CompletableFuture<ShardReply> reply) {}
-
   private final Nodes nodes;
+  private final Silence silence;
   private final Scheduler scheduler;
 
   public Spread(Nodes nodes, Scheduler scheduler) {
+    this(nodes, new Silence(nodes, scheduler), scheduler);
+  }
+
+  public Spread(Nodes nodes, Silence silence, Scheduler scheduler) {
     this.nodes = nodes;
+    this.silence = silence;
     this.scheduler = scheduler;
   }
 
   /** No outage fails it: the next section's node takes the place of one that doesn't answer. */
   public CompletableFuture<ShardReply> send(ShardRequest step, List<Section> span) {
-    if (span.isEmpty()) {
-      return CompletableFuture.completedFuture(ShardReply.getDefaultInstance());
-    }
-    Section head = span.getFirst();
-    Supplier<CompletableFuture<ShardReply>> without =
-        () ->
-            send(step, span.subList(1, span.size()))
-                .thenApply(rest -> rest.toBuilder().addMissed(head.getNumber()).build());
-    if (head.getLagging() && isProbe(step)) {
-      return without.get();
-    }
-    return nodes
-        .call(head.getHolders(0).getNode(), step.toBuilder().addAllSpan(span).build())
-        .exceptionallyCompose(
-            failure ->
-                Throwables.getCausalChain(failure).stream().anyMatch(Unavailable.class::isInstance)
-                    ? without.get()
-                    : CompletableFuture.failedFuture(failure));
+    var gathering = new Gathering(step, nodes, silence, scheduler);
+    gathering.ask(span);
+    return scheduler.fork("spread", gathering::finish);
   }
 
   /**
@@ -81,63 +65,51 @@ public final class Spread {
    */
   ShardReply gather(
       ShardRequest step, List<Section> span, int from, Function<ShardRequest, ShardReply> own) {
-    long start = scheduler.nanos();
-    List<Branch> branches = branches(step, span, Math.max(1, from));
-    List<ShardReply> replies = new ArrayList<>();
+    if (from == 0 && span.size() == 1) {
+      return answer(step, span.getFirst(), own);
+    }
+    var gathering = new Gathering(step, nodes, silence, scheduler);
+    branches(span, Math.max(1, from)).forEach(gathering::ask);
     if (from == 0) {
-      replies.add(answer(step, span.getFirst(), own));
-      replies.add(waited(span.getFirst(), start));
+      gathering.expect(
+          span.getFirst(), scheduler.fork("own step", () -> answer(step, span.getFirst(), own)));
     }
-    long patience = Math.max(LEAST_PATIENCE.toNanos(), scheduler.nanos() - start);
-    for (Branch branch : branches) {
-      long left = start + (1 + levels(branch.span.size())) * patience - scheduler.nanos();
-      replies.add(
-          !isProbe(step) || scheduler.await(branch.reply, Duration.ofNanos(Math.max(0, left)))
-              ? Nodes.reply(branch.reply, scheduler)
-              : missing(branch.span).toBuilder()
-                  .mergeFrom(waited(branch.span.getFirst(), start))
-                  .build());
-    }
-    return merge(step, replies);
-  }
-
-  private ShardReply waited(Section section, long since) {
-    return ShardReply.newBuilder()
-        .putWaits(section.getNumber(), (scheduler.nanos() - since) / 1000)
-        .build();
+    return gathering.finish();
   }
 
   /** The longest go first, since they have the farthest to go. */
-  private List<Branch> branches(ShardRequest step, List<Section> span, int from) {
+  private static Collection<List<Section>> branches(List<Section> span, int from) {
     Deque<List<Section>> parts = new ArrayDeque<>();
     for (int at = from, width = from; at < span.size(); at += width) {
       width = at == WAYS * width ? at : width;
       parts.push(span.subList(at, Math.min(span.size(), at + width)));
     }
-    return parts.stream().map(part -> new Branch(part, send(step, part))).toList();
+    return parts;
   }
 
-  private static int levels(int sections) {
+  static int levels(int sections) {
     return sections <= 1 ? 1 : 1 + levels(Math.ceilDiv(sections, WAYS));
   }
 
+  /** All the section's holders are this node. */
   private ShardReply answer(
       ShardRequest step, Section section, Function<ShardRequest, ShardReply> own) {
-    Function<Section.Holder, ShardRequest> request =
-        holder -> step.toBuilder().addAllPartitions(holder.getPartitionsList()).build();
+    long start = scheduler.nanos();
+    List<ShardReply> replies = new ArrayList<>();
     try {
-      return section.getHoldersCount() == 1
-          ? own.apply(request.apply(section.getHolders(0)))
-          : merge(
-              step,
-              Nodes.replies(
-                  section.getHoldersList().stream()
-                      .map(holder -> nodes.call(holder.getNode(), request.apply(holder)))
-                      .toList(),
-                  scheduler));
+      for (Section.Holder shard : section.getHoldersList()) {
+        replies.add(
+            own.apply(step.toBuilder().addAllPartitions(shard.getPartitionsList()).build()));
+      }
     } catch (Unavailable _) {
-      return missing(List.of(section));
+      return ShardReply.newBuilder().addMissed(section.getNumber()).build();
     }
+    replies.add(waited(section, scheduler.nanos() - start));
+    return merge(step, replies);
+  }
+
+  static ShardReply waited(Section section, long nanos) {
+    return ShardReply.newBuilder().putWaits(section.getNumber(), nanos / 1000).build();
   }
 
   /** Any k records bound a score, so a probe goes on without the slow. */
@@ -145,8 +117,9 @@ public final class Spread {
     return step.getSearch().getKind().getCells() > 0 && step.getSearch().getClaimsCount() == 0;
   }
 
-  private static ShardReply missing(List<Section> span) {
-    return ShardReply.newBuilder().addAllMissed(Lists.transform(span, Section::getNumber)).build();
+  /** Such a search leaves nothing behind on a node, so any holder may take any of its queries. */
+  public static boolean isExact(ShardRequest step) {
+    return step.hasSearch() && !isProbe(step) && step.getSearch().getClaimsCount() == 0;
   }
 
   /** Of replies about different records. */
