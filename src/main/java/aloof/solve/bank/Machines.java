@@ -2,7 +2,10 @@ package aloof.solve.bank;
 
 import aloof.solve.protocol.Nodes;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A bank's nodes, as its gateway's solver sees them. */
 public interface Machines extends Nodes {
@@ -23,6 +26,18 @@ public interface Machines extends Nodes {
    * would fetch it. First choices are stable and spread evenly over the nodes.
    */
   List<String> holders(int partition);
+
+  /**
+   * Splits partitions into those that have the same copies, in the same order. A second holder
+   * keeps one index of each such group, since ten thin ones cost over twice what one does.
+   */
+  static List<List<Integer>> byCopies(List<Integer> partitions, Function<Integer, List<?>> copies) {
+    return List.copyOf(
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(copies, LinkedHashMap::new, Collectors.toUnmodifiableList()))
+            .values());
+  }
 
   /**
    * False once a node's port is closed, or it has missed its heartbeats for about three seconds.

@@ -41,7 +41,7 @@ final class Reserves implements Shards.Relief {
   private final Silence silence;
 
   // Guarded by this. The shards call here under their own lock, so nothing here takes that.
-  private final Map<Integer, Reserve> byPartition = new HashMap<>();
+  private final Map<List<Integer>, Reserve> byGroup = new HashMap<>();
   private final Set<Integer> prepared = new HashSet<>();
   private long lookedAt;
 
@@ -63,7 +63,7 @@ final class Reserves implements Shards.Relief {
     for (int section = 0; section < shards.count(); section++) {
       String node = shards.first(section).node();
       if ((slowest.contains(node) || isAway(node, DOUBT)) && admit(section)) {
-        shards.first(section).partitions().forEach(partition -> prepare(partition, node));
+        shards.groups(section).forEach(group -> prepare(group, node));
       }
     }
   }
@@ -91,9 +91,9 @@ final class Reserves implements Shards.Relief {
     return prepared.contains(section);
   }
 
-  private synchronized void prepare(int partition, String first) {
+  private synchronized void prepare(List<Integer> group, String first) {
     long now = view.scheduler().nanos();
-    Reserve last = byPartition.get(partition);
+    Reserve last = byGroup.get(group);
     if (last != null
         && !(last.reply.isCompletedExceptionally()
             && now - last.askedAt >= BETWEEN_TRIES.toNanos())) {
@@ -102,23 +102,20 @@ final class Reserves implements Shards.Relief {
     ShardRequest request =
         view.shards()
             .header(ShardRequest.newBuilder().setPrepare(true).setHelping(true))
-            .addPartitions(partition)
+            .addAllPartitions(group)
             .build();
-    view.machines().holders(partition).stream()
+    view.machines().holders(group.getFirst()).stream()
         .filter(node -> !node.equals(first))
         .findFirst()
         .filter(view.machines()::isUp)
-        .map(
-            node ->
-                new Reserve(
-                    new Shard(node, List.of(partition)), view.machines().call(node, request), now))
-        .ifPresent(reserve -> byPartition.put(partition, reserve));
+        .map(node -> new Reserve(new Shard(node, group), view.machines().call(node, request), now))
+        .ifPresent(reserve -> byGroup.put(group, reserve));
   }
 
   @Override
-  public synchronized boolean isReady(int partition, String node) {
-    Reserve reserve = byPartition.get(partition);
-    return reserve != null && reserve.shard.node().equals(node) && reserve.isReady();
+  public synchronized boolean isReady(Shard shard) {
+    Reserve reserve = byGroup.get(shard.partitions());
+    return reserve != null && reserve.shard.equals(shard) && reserve.isReady();
   }
 
   @Override
@@ -126,16 +123,16 @@ final class Reserves implements Shards.Relief {
     return isAway(view.shards().first(section).node(), SILENT) && !helpers(section).isEmpty();
   }
 
-  /** One for each of the section's partitions, or none unless all are ready and well. */
+  /** One for each of the section's groups, or none unless all are ready and well. */
   synchronized List<Shard> helpers(int section) {
-    List<Integer> partitions = view.shards().first(section).partitions();
+    List<List<Integer>> groups = view.shards().groups(section);
     List<Shard> ready =
-        partitions.stream()
-            .map(byPartition::get)
+        groups.stream()
+            .map(byGroup::get)
             .filter(reserve -> reserve != null && reserve.isReady())
             .map(Reserve::shard)
             .filter(shard -> !isAway(shard.node(), SILENT))
             .toList();
-    return ready.size() == partitions.size() ? ready : List.of();
+    return ready.size() == groups.size() ? ready : List.of();
   }
 }

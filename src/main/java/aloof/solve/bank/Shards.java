@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bank's partitions at one position, and who answers for them. They are split once into sections,
  * one for each first-choice node. A section's answer is either that node's, or one from a stand-in
- * for each partition, never a mix, so every partition is covered exactly once whoever fails or
- * lags.
+ * for each group of its partitions, never a mix, so every partition is covered exactly once whoever
+ * fails or lags.
  *
  * <p>Silence and lateness also come from overload, which a new stand-in's index would add to. So a
  * node only becomes a stand-in while it has nothing else to do and the trouble lasts, unless a
@@ -57,7 +57,7 @@ final class Shards implements Sections {
     /** Is called often during a wait, with the sections that have fallen behind most others. */
     default void watch(Collection<Integer> late) {}
 
-    default boolean isReady(int partition, String node) {
+    default boolean isReady(Shard shard) {
       return false;
     }
 
@@ -82,7 +82,10 @@ final class Shards implements Sections {
     @Nullable Shard whole;
 
     final List<Integer> partitions = new ArrayList<>();
+
+    /** By the first partition of each group. */
     final Map<Integer, String> standIns = new HashMap<>();
+
     long records = -1;
     long listable;
     long neighborhood;
@@ -99,6 +102,7 @@ final class Shards implements Sections {
   private final Cutoff cutoff;
   private final List<Section> sections;
   private final List<Shard> firsts;
+  private final List<List<List<Integer>>> groups;
 
   private final Signal answered;
   private volatile Duration minLag = MIN_LAG;
@@ -124,6 +128,12 @@ final class Shards implements Sections {
         (node, section) -> section.whole = new Shard(node, List.copyOf(section.partitions)));
     sections = List.copyOf(byNode.values());
     firsts = sections.stream().map(section -> Objects.requireNonNull(section.whole)).toList();
+    groups =
+        firsts.stream().map(first -> Machines.byCopies(first.partitions, this::copies)).toList();
+  }
+
+  private List<String> copies(int partition) {
+    return machines.holders(partition).stream().limit(COPIES).toList();
   }
 
   @Override
@@ -134,6 +144,11 @@ final class Shards implements Sections {
   /** A section's first choice, whether or not it has been replaced. */
   Shard first(int section) {
     return firsts.get(section);
+  }
+
+  /** The parts of a section that its stand-ins answer for. */
+  List<List<Integer>> groups(int section) {
+    return groups.get(section);
   }
 
   boolean isCold() {
@@ -358,13 +373,10 @@ final class Shards implements Sections {
         }
       }
       if (parts.isEmpty()) {
-        section.partitions.forEach(
-            partition ->
-                parts.add(
-                    new Calls(
-                        List.of(partition),
-                        holders -> standIns(partition, holders),
-                        usualStandIn(partition))));
+        for (List<Integer> group : groups(number)) {
+          int first = group.getFirst();
+          parts.add(new Calls(group, holders -> standIns(first, holders), usualStandIn(first)));
+        }
       }
       List<Reply> replies =
           parts.stream().map(part -> part.poll(patience)).filter(Objects::nonNull).toList();
@@ -485,7 +497,7 @@ final class Shards implements Sections {
             .filter(
                 node ->
                     node.equals(usual)
-                        || relief.isReady(partitions.getFirst(), node)
+                        || relief.isReady(new Shard(node, partitions))
                         || (workload.canStandIn(node) && (fetch || copies.contains(node))))
             .filter(node -> calls.stream().noneMatch(call -> call.shard.node.equals(node)))
             .limit(COPIES)

@@ -5,6 +5,7 @@ import aloof.chore.Stage;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.model.Schema;
+import aloof.solve.bank.Machines;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
@@ -78,12 +79,13 @@ public final class IndexFeed implements IndexedNode {
     return view;
   }
 
-  /** Together those for which it is the first choice, then each for which it is the second. */
+  /** Together those for which it is the first choice, then groups for which it is the second. */
   @Override
   public List<List<Integer>> shards() {
     Placement placement = current(List.of()).placement();
     return Stream.concat(
-            Stream.of(ranking(placement, 0)), ranking(placement, 1).stream().map(List::of))
+            Stream.of(ranking(placement, 0)),
+            Machines.byCopies(ranking(placement, 1), placement::holders).stream())
         .filter(partitions -> !partitions.isEmpty())
         .toList();
   }
