@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import aloof.task.Scheduler;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,11 @@ public final class Climber {
     boolean takes(int probe, double bound, double floor);
 
     default void observe(int probe, double before, double after, double floor) {}
+
+    /** The bounds from a probe for some items. It may find some elsewhere than {@code here}. */
+    default double[] probe(long[] items, int cells, Function<long[], double[]> here) {
+      return here.apply(items);
+    }
   }
 
   /** Gives new bounds to some items from the rung below, which are in slot order. */
@@ -298,8 +304,12 @@ public final class Climber {
           result.add(Ranked.bound(item), Ranked.number(item));
         }
       }
+      int cells = probeCells(probe, k);
       double[] bounds =
-          probes.probe(Arrays.copyOf(chosen, count), probeCells(probe, k), floor, probe == 1);
+          plan.probe(
+              Arrays.copyOf(chosen, count),
+              cells,
+              some -> probes.probe(some, cells, floor, probe == 1));
       for (int i = 0; i < count; i++) {
 
         plan.observe(probe, Ranked.bound(chosen[i]), bounds[i], floor);

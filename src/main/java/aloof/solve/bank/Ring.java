@@ -4,6 +4,7 @@ import aloof.index.search.Search;
 import aloof.model.Unavailable;
 import aloof.proto.Adoption;
 import aloof.proto.Claim;
+import aloof.proto.Confirm;
 import aloof.proto.Distances;
 import aloof.proto.Invariant;
 import aloof.proto.SearchKind;
@@ -22,6 +23,7 @@ import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +64,11 @@ final class Ring {
   // Guarded by this: who last answered for each section, and for how many records.
   private final List<Section> sections;
   private final long[] records;
+
+  /** The pages of the proofs' check that is under way. Guarded by this. */
+  private final List<Confirm> checking = new ArrayList<>();
+
+  private volatile List<Confirm> lastCheck = List.of();
 
   Ring(BankView view, long term, Laggards laggards) {
     this.laggards = laggards;
@@ -129,7 +136,7 @@ final class Ring {
   /** Asks some sections directly, for as long as it takes. The others get no replies. */
   List<List<ShardReply>> ask(IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
     check();
-    List<List<Shards.Reply>> all = view.shards().ask(chosen, step);
+    List<List<Shards.Reply>> all = askChecked(chosen, step);
     synchronized (this) {
       for (int number = 0; number < all.size(); number++) {
         if (!all.get(number).isEmpty()) {
@@ -146,7 +153,52 @@ final class Ring {
         }
       }
     }
+    Map<Integer, Long> waits = new HashMap<>();
+    all.forEach(replies -> replies.forEach(reply -> waits.putAll(reply.message().getWaitsMap())));
+    observe(waits);
     return Lists.transform(all, replies -> Lists.transform(replies, Shards.Reply::message));
+  }
+
+  /** Takes the times of some sections for like work. Stand-ins have other work, and don't count. */
+  private synchronized void observe(Map<Integer, Long> micros) {
+    laggards.observe(
+        micros.keySet().stream()
+            .map(sections::get)
+            .filter(this::isWhole)
+            .collect(
+                Collectors.toMap(
+                    Ring::node, section -> micros.getOrDefault(section.getNumber(), 0L))));
+  }
+
+  /**
+   * A shard that opens after the proofs' check hears its result here, so no other bank is troubled.
+   */
+  private List<List<Shards.Reply>> askChecked(
+      IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
+    List<List<Shards.Reply>> all = view.shards().ask(chosen, step);
+    List<Confirm> pages = lastCheck;
+    IntPredicate unchecked =
+        section ->
+            all.get(section).stream().anyMatch(reply -> reply.message().getLifted().getUnchecked());
+    if (pages.isEmpty() || IntStream.range(0, size()).noneMatch(unchecked)) {
+      return all;
+    }
+    for (Confirm page : pages) {
+      var _ = view.shards().ask(unchecked, (int _) -> ShardRequest.newBuilder().setConfirm(page));
+    }
+    List<List<Shards.Reply>> again = view.shards().ask(unchecked, step);
+    return IntStream.range(0, size())
+        .mapToObj(section -> (unchecked.test(section) ? again : all).get(section))
+        .toList();
+  }
+
+  /** A page says which proofs hold at the snapshot, which is so for any holder that has them. */
+  private synchronized void keep(Confirm page) {
+    checking.add(page);
+    if (page.getLast()) {
+      lastCheck = List.copyOf(checking);
+      checking.clear();
+    }
   }
 
   private void check() {
@@ -178,6 +230,9 @@ final class Ring {
       BrokenInvariant.check(
           all.getRecords() == LongStream.of(records).sum(), Invariant.PARTITIONS_MISCOUNTED);
     }
+    if (request.hasConfirm()) {
+      keep(request.getConfirm());
+    }
     return all;
   }
 
@@ -205,14 +260,7 @@ final class Ring {
                     Lists.transform(byHealth.getOrDefault(false, List.of()), Section::getNumber));
         ShardReply reached = Nodes.reply(reply, view.scheduler());
         if (request.hasSearch()) {
-          laggards.observe(
-              fit.stream()
-                  .filter(section -> isWhole(section) && reached.containsWaits(section.getNumber()))
-                  .collect(
-                      Collectors.toMap(
-                          Ring::node,
-                          section -> reached.getWaitsOrThrow(section.getNumber()),
-                          Math::max)));
+          observe(reached.getWaitsMap());
         }
         return Spread.merge(request, List.of(reached, left.build()));
       }

@@ -96,6 +96,7 @@ public final class HomeBounds {
   private final Covers covers;
   private final Cutoff cutoff;
   private final WorkingMemory.Gate gate;
+  private final LentProbes lent;
   private final Climber climber;
   private final long incarnation;
   private final List<Rising> waiting = new ArrayList<>();
@@ -126,7 +127,8 @@ public final class HomeBounds {
     k = question.getNeighbors();
     top = Math.max(question.getTop(), question.getPerBank());
     batchLimit = Codec.batchLimit(question.getSchema().getNamesCount(), k);
-    climber = new Climber(listable, covers, k, Climber.Plan.EVERY_PROBE, scheduler);
+    lent = new LentProbes(index, listable, covers, k, batchLimit, scheduler);
+    climber = new Climber(listable, covers, k, lent, scheduler);
     incarnation = scheduler.randomLong();
   }
 
@@ -143,6 +145,7 @@ public final class HomeBounds {
   /** Takes about {@code beam} of the highest bounds over the floor up the rungs. */
   void lift(ShardLift order, Prober prober) {
     follow(order.getNearList());
+    lent.follow(order.getNearList(), prober);
     double floor = Math.max(order.getFloor(), cutoff.score());
     for (int left = order.getBeam(); left > 0; left -= TURN_BEAM) {
       int beam = Math.min(left, TURN_BEAM);
@@ -190,7 +193,9 @@ public final class HomeBounds {
     // A climb leaves some covered records for the next, which would cost the bank a call.
     for (int climbs = 0; climbs < 2 && 2 * taken < beam; climbs++) {
       long[] items =
-          gate.hold(climber.workBytes(beam), () -> climber.climb(cutoff.score(), floor, beam));
+          gate.hold(
+              climber.workBytes(beam),
+              () -> lent.timed(() -> climber.climb(cutoff.score(), floor, beam)));
       for (long item : items) {
         int[] refs = listable.refs(Ranked.number(item));
         List<Integer> open = LadderShard.firstOfEquals(refs, top, index, listable);
@@ -229,7 +234,7 @@ public final class HomeBounds {
   private void probe(List<Rising> records, int step, ShardLift order, Prober prober) {
     int from = step == 0 ? 0 : REACHES[step - 1];
     int to = Math.min(REACHES[step], order.getNearCount());
-    if (from < to) {
+    if (from < to && (step > 0 || !lent.isLending())) {
       List<double[]> points = index.points(records.stream().mapToInt(one -> one.ref).toArray());
       List<Search.Query> queries =
           Streams.zip(
@@ -288,7 +293,7 @@ public final class HomeBounds {
             + (long) Handed.BYTES * handed.size()
             + (Rising.BYTES + Double.BYTES * (k + 1L)) * waiting.size();
     tallies = count();
-    return ShardReply.newBuilder()
+    return lent.pace()
         .setItems(
             Bounded.toMessage(
                 part.stream()

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 
 /**
  * Lets a node's climbs and searches begin in order of arrival, as far as the heap that they need
- * while they compute fits a budget. The first always begins, and none calls another node, so no
- * wait lasts. Safe for many threads.
+ * while they compute fits a budget. The first always begins, and none waits for another node for
+ * long, so no wait lasts. Safe for many threads.
  */
 final class WorkingMemory {
   /** One run's way in. */
