@@ -63,7 +63,7 @@ public final class SolverProfile {
             Long.getLong("seed", 1),
             records,
             new BankShares(sizes),
-            new Timeline(Timeline.DEFAULT_DAYS));
+            new Timeline(Integer.getInteger("days", Timeline.DEFAULT_DAYS)));
     MemoryConsortium consortium =
         new MemoryConsortium(
             Generator.SCHEMA,

@@ -100,7 +100,10 @@ final class Centers {
     double reach = one.reach(view.k());
     NearPoints.Found near = points.nearest(one.point, reach, NearPoints.spread(one.home, reach));
     if (near != null) {
-      one.lower(triangle(one.point, near), Rung.TRIANGLE);
+      double bound = triangle(one.point, near);
+      one.besideEquals |=
+          bound <= one.bound && Objects.requireNonNull(kept.get(near.number())).score == 0;
+      one.lower(bound, Rung.TRIANGLE);
     }
   }
 

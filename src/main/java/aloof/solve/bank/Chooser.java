@@ -84,7 +84,9 @@ final class Chooser {
             one -> {
               double[] shares = one.isTight(k) ? ofTight : ofLone;
               double share =
-                  shares.length == 0 ? 1 : shares[Math.floorMod(one.shuffled, shares.length)];
+                  shares.length == 0 || one.besideEquals
+                      ? 1
+                      : shares[Math.floorMod(one.shuffled, shares.length)];
               scores.add(Offer.blurred(one.bound) * share, 1);
             });
     return scores;
@@ -201,7 +203,7 @@ final class Chooser {
     List<Contender> lone = latest(one -> !one.isTight(k)).toList();
     double cutoff = view.cutoff().score();
     boolean all = 4 * lone.stream().filter(one -> one.isCenter(k, cutoff)).count() > lone.size();
-    return one -> all || one.isTight(k);
+    return one -> (all && !one.besideEquals) || one.isTight(k);
   }
 
   /** Banks' equal records must not all be drawn at once, so the bank's name counts too. */

@@ -64,6 +64,9 @@ final class Contender {
   /** Half the distance to the nearest record that it has waited for in vain. */
   double patience = Double.POSITIVE_INFINITY;
 
+  /** Whether its bound is from a record that scores 0. No other verdict is likely to lower that. */
+  boolean besideEquals;
+
   /** Whether others have waited for its verdict. */
   boolean nominee;
 
@@ -119,7 +122,7 @@ final class Contender {
    * k-th's distance, and none between that and a half. Merely dense data has no such gap.
    */
   boolean isTight(int k) {
-    return groupSize(k) > 1 && home[0] < patience * patience;
+    return groupSize(k) > 1 && !besideEquals && home[0] < patience * patience;
   }
 
   /** How many of its bank's records share such a group, with itself. */

@@ -36,7 +36,7 @@ final class Nominees {
       double reach = Math.min(one.patience, one.reach(k));
       // Without a bound every record is in reach, and they would leave one a wave.
       NearPoints.Found near =
-          one.bound < Ranking.NO_BOUND
+          one.bound < Ranking.NO_BOUND && !one.besideEquals
               ? points.nearest(one.point, reach, NearPoints.spread(one.home, reach))
               : null;
       if (near == null) {
@@ -57,7 +57,7 @@ final class Nominees {
     Set<Contender> taken = new HashSet<>(chosen);
 
     ready
-        .filter(one -> one.hasTwin() && points.size() > 0)
+        .filter(one -> one.hasTwin() && one.bound > 0 && points.size() > 0)
         .forEach(
             twin -> {
               NearPoints.Found near = points.nearest(twin.point, twin.reach(k), twin.reach(k));

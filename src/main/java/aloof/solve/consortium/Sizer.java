@@ -1,5 +1,6 @@
 package aloof.solve.consortium;
 
+import aloof.index.search.Ranking;
 import aloof.proto.Crowding;
 import aloof.proto.Question;
 import aloof.proto.Wave;
@@ -22,15 +23,15 @@ final class Sizer {
 
   /**
    * The same where candidates are each other's neighbors, so that each wave spares many of the
-   * next.
+   * next, and once a bank forecasts, which it can only do between two waves.
    */
-  private static final int DENSE_GROWTH = 1;
-
-  /** The same once a bank forecasts, which it can only do between two waves. */
-  private static final double DOUBTED_GROWTH = 0.5;
+  private static final double SLOW_GROWTH = 0.5;
 
   /** A bank that has counted only its highest may have many more nearly as high. */
   private static final double NEARLY = 0.8;
+
+  /** So many bounds in the level's bin are taken for equal. */
+  private static final int WIDE_TIE = 64;
 
   private final Question question;
   private final Lots lots;
@@ -40,6 +41,11 @@ final class Sizer {
 
   private long sent;
   private boolean doubted;
+  private int tieWaves;
+
+  /** Whether the last count had groups that go first. */
+  private boolean groupsFirst;
+
   private double level;
   private double cutoff;
 
@@ -59,7 +65,7 @@ final class Sizer {
             (int)
                 Math.max(
                     least,
-                    (doubted ? DOUBTED_GROWTH : Reuse.servesAgain(question) ? DENSE_GROWTH : GROWTH)
+                    (doubted || Reuse.servesAgain(question) ? SLOW_GROWTH : GROWTH)
                         * (double) sent))
         .setRound(round)
         .setLevel(round == 0 ? 0 : Math.max(level, cutoff));
@@ -71,12 +77,13 @@ final class Sizer {
    */
   int[] divide(Wave.Builder wave, List<WaveReport> counts) {
     doubted |= counts.stream().anyMatch(WaveReport::getDoubts);
-    wave.setLevel(level(counts));
     double width = wave.getWidth();
     List<DoubleToLongFunction> ready =
         counts.stream().map(report -> Histogram.from(report.getReady())).toList();
     DoubleUnaryOperator all =
         bound -> (double) ready.stream().mapToLong(bank -> bank.applyAsLong(bound)).sum();
+    groupsFirst = all.applyAsDouble(Ranking.NO_BOUND) > 0;
+    wave.setLevel(level(counts));
     double depth = counts.stream().mapToDouble(WaveReport::getDepth).max().orElseThrow();
     double least =
         Doubles.max(
@@ -86,8 +93,13 @@ final class Sizer {
     double above = Histogram.bound(Histogram.bin(least) + 1);
     double sure = all.applyAsDouble(above);
     double tied = all.applyAsDouble(least) - sure;
-    double portion = tied == 0 ? 0 : Math.min(1, (width - sure) / tied);
-    lots.count(counts.stream().mapToLong(WaveReport::getLotted).sum());
+    long lotted = counts.stream().mapToLong(WaveReport::getLotted).sum();
+    lots.count(lotted);
+    double room = width - sure;
+    if (tied > WIDE_TIE && least > 0 && Histogram.bin(least) == Histogram.bin(wave.getLevel())) {
+      room = Math.min(room, ofTie(question.getTop() - expected(counts).applyAsLong(above)));
+    }
+    double portion = tied == 0 ? 0 : Math.min(1, room / tied);
     return ready.stream()
         .mapToInt(
             bank -> {
@@ -97,17 +109,29 @@ final class Sizer {
         .toArray();
   }
 
+  /**
+   * How much of a wide tie at the level leaves. Only its smallest ids are needed, and those may lie
+   * around the groups that are yet to be judged. Bounds that tie may also be over their scores, so
+   * each try takes twice as many.
+   */
+  private double ofTie(long places) {
+    return groupsFirst ? 0 : Math.scalb(1.25 * (double) Math.max(WIDE_TIE, places), tieWaves++);
+  }
+
   /** Whether a bank has begun to forecast. */
   boolean isDoubted() {
     return doubted;
   }
 
-  private double level(List<WaveReport> reports) {
+  private static DoubleToLongFunction expected(List<WaveReport> reports) {
     Histogram expected = new Histogram();
     reports.forEach(report -> expected.addAll(report.getExpected()));
-    return round == 0
-        ? 0
-        : Math.max(cutoff, Level.of(question.getTop(), round, expected.reaching()));
+    return expected.reaching();
+  }
+
+  private double level(List<WaveReport> reports) {
+
+    return round == 0 ? 0 : Math.max(cutoff, Level.of(question.getTop(), round, expected(reports)));
   }
 
   /**
@@ -117,7 +141,9 @@ final class Sizer {
    */
   void review(List<WaveReport> reports, int left) {
     sent += left;
-    round += left > 0 || round > 0 ? 1 : 0;
+    // Waves of groups say little about the level, so they don't lower it.
+    boolean ofGroups = groupsFirst && left > 0 && Level.isFinal(round);
+    round += (left > 0 || round > 0) && !ofGroups ? 1 : 0;
     level = level(reports);
     // The bank that ended the wave last has seen all its centers.
     lots.review(
