@@ -44,6 +44,7 @@ final class Unpacker {
   private CellPacker.Staged unpack(Segment segment, int block, Blocks.Buffer buffer) {
     int[] packed = segment.blocks().read(block, buffer);
     int keptRows = 0;
+    int dropped = 0;
     int fields = layout.fields();
     int refField = layout.refField();
     int twinRows = segment.twins().rows(block);
@@ -60,7 +61,8 @@ final class Unpacker {
         }
         groups.add(copies);
         ref = copies[0];
-      } else if (!keeps(ref)) {
+      } else if (!kept.get(ref)) {
+        dropped |= 1 << row;
         continue;
       }
       for (int field = 0; field < fields; field++) {
@@ -68,6 +70,12 @@ final class Unpacker {
       }
       data[size++ * fields + refField] = ref;
       keptRows |= 1 << row;
+    }
+    // One lock for the block, since one for each row was a third of the tidying.
+    synchronized (held) {
+      for (; dropped != 0; dropped &= dropped - 1) {
+        held.clear(packed[refField * WIDTH + Integer.numberOfTrailingZeros(dropped)]);
+      }
     }
     segment.blocks().require(keptRows, buffer);
     return new CellPacker.Staged(data, size, groups);

@@ -147,10 +147,19 @@ public final class IndexStore {
             if (folder != null && !cold) {
               slot.load(folder);
             }
-            return unswept(
-                () ->
-                    reuse(slot, shard, cold ? run : 0)
-                        .orElseGet(() -> build(slot, shard, cold, aside)));
+            Index index =
+                unswept(
+                    () ->
+                        slot.passing(run)
+                            .filter(_ -> !cold)
+                            .flatMap(other -> moved(other, shard))
+                            .or(() -> reuse(slot, shard, cold ? run : 0))
+                            .orElseGet(() -> build(slot, shard, cold, aside)));
+            Slot.Kept kept = slot.kept();
+            if (run != 0 && folder != null && (kept == null || !index.equals(kept.last()))) {
+              slot.pass(run, new Slot.Kept(index.base(), index, shard, 0));
+            }
+            return index;
           });
     } finally {
       slot.waiters.remove(waiter);
@@ -182,15 +191,31 @@ public final class IndexStore {
       return Optional.empty();
     }
     prepare(kept.base());
-    Optional<Index> index =
-        unlessDamaged(
-            kept,
-            () ->
-                move(kept, shard, scheduler).map(moved -> Index.of(moved, kept.last(), scheduler)));
+    Optional<Index> index = moved(kept, shard);
     if (index.isPresent() && shard.position() >= kept.position()) {
       slot.keep(new Slot.Kept(index.get().base(), index.get(), shard, kept.builtIn()));
     }
     return index;
+  }
+
+  private Optional<Index> moved(Slot.Kept kept, Shard shard) {
+    return unlessDamaged(
+        kept,
+        () -> move(kept, shard, scheduler).map(moved -> Index.of(moved, kept.last(), scheduler)));
+  }
+
+  /**
+   * Has a slot without an index start from another's, which has most of the same partitions. Ids
+   * are dealt to partitions by chance, so its cells suit the new ones' records too.
+   */
+  void inherit(Slot heir, Slot old) {
+    heir.turns.take(
+        () -> {
+          if (heir.load(folder()).kept() == null) {
+            heir.keep(old.turns.take(old::surrender));
+          }
+          return heir;
+        });
   }
 
   /** Empty if the shard needs a build. */

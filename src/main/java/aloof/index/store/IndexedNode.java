@@ -35,6 +35,11 @@ public interface IndexedNode {
 
   Stage stage();
 
+  /** Whether some of their rows are in slices, which will move to pieces and be indexed again. */
+  default boolean hasSlices(List<Integer> partitions) {
+    return false;
+  }
+
   /** Whether a large load or a compaction is writing to the node. */
   boolean isLoading();
 }

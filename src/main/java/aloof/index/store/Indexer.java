@@ -11,6 +11,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -47,6 +48,7 @@ public final class Indexer {
   private final Map<List<Integer>, Upkeep> upkeeps = new HashMap<>();
   private Stock stock = new Stock(Set.of(), Map.of());
   private final Deadline collections;
+  private List<Integer> own = List.of();
   private long collectedAt;
   private long tendedAt;
 
@@ -96,6 +98,7 @@ public final class Indexer {
   private boolean tend(boolean erasing) {
     List<List<Integer>> wanted = node.shards();
     wanted.forEach(store::slot);
+    followOwn(wanted);
     Stock latest = new Stock(node.pieces(), node.erased());
     // Each slot compares it with its last one, which is quick if they are the same object.
     stock = latest.equals(stock) ? stock : latest;
@@ -104,6 +107,7 @@ public final class Indexer {
     Map<List<Integer>, Slot> slots = store.slots();
     for (List<Integer> partitions : Sets.union(new LinkedHashSet<>(wanted), slots.keySet())) {
       Slot slot = store.slot(partitions);
+      slot.dropPassing(erasing);
 
       try {
         if (wanted.contains(partitions)) {
@@ -130,6 +134,21 @@ public final class Indexer {
       throw failures.getFirst();
     }
     return true;
+  }
+
+  /**
+   * When a machine goes or comes, its neighbors gain or lose a partition. A run that is under way
+   * may still ask for the old list.
+   */
+  private void followOwn(List<List<Integer>> wanted) {
+    if (wanted.isEmpty() || wanted.getFirst().equals(own) || node.stage().inRun()) {
+      return;
+    }
+    if (!wanted.contains(own) && !Collections.disjoint(own, wanted.getFirst())) {
+      store.inherit(store.slot(wanted.getFirst()), store.slot(own));
+      upkeeps.remove(wanted.getFirst());
+    }
+    own = wanted.getFirst();
   }
 
   private Upkeep upkeep(List<Integer> partitions) {

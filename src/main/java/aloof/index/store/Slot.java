@@ -6,6 +6,7 @@ import aloof.index.search.Index;
 import aloof.model.Schema;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,12 @@ final class Slot {
   /** A run that waits for its turn, or has it. */
   record Waiter(String schema, boolean cold) {}
 
+  /** An index that the slot doesn't keep, for the other lists of its run. */
+  private record Passing(long run, Kept index, long madeAt) {}
+
+  /** A run's lists all open their indexes at its start. */
+  private static final Duration PASSING_LIFE = Duration.ofSeconds(10);
+
   final String key;
 
   /** Runs and the background move the base on in turn, so that each uses the others' work. */
@@ -52,6 +59,8 @@ final class Slot {
   final List<Waiter> waiters = new CopyOnWriteArrayList<>();
   volatile long openedAt;
   private final Memory memory;
+  private final Scheduler scheduler;
+  private @Nullable Passing passing;
   private @Nullable Kept kept;
   private @Nullable StoredIndex stored;
   private boolean loaded;
@@ -63,6 +72,7 @@ final class Slot {
 
   Slot(List<Integer> partitions, Memory memory, Scheduler scheduler) {
     this.memory = memory;
+    this.scheduler = scheduler;
     key = StoredIndex.key(partitions);
     turns = new SerialQueue(scheduler);
     openedAt = scheduler.nanos();
@@ -100,6 +110,29 @@ final class Slot {
 
   synchronized void keep(@Nullable Kept next) {
     set(next, stored);
+  }
+
+  /** Gives its base to another slot, so that none of it is garbage. Call it in turn. */
+  synchronized @Nullable Kept surrender() {
+    Kept given = kept;
+    kept = null;
+    store(null);
+    return given;
+  }
+
+  synchronized void pass(long run, Kept index) {
+    passing = new Passing(run, index, scheduler.nanos());
+  }
+
+  synchronized Optional<Kept> passing(long run) {
+    return Optional.ofNullable(passing).filter(it -> it.run == run).map(Passing::index);
+  }
+
+  /** No erasure reaches such an index, so it goes soon, or {@code now}. */
+  synchronized void dropPassing(boolean now) {
+    if (passing != null && (now || scheduler.nanos() - passing.madeAt > PASSING_LIFE.toNanos())) {
+      passing = null;
+    }
   }
 
   synchronized void store(@Nullable StoredIndex next) {

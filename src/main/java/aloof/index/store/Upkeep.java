@@ -22,8 +22,8 @@ final class Upkeep {
   /** Tidying reads all references and stores the tree, so it waits for this share to come or go. */
   private static final double WORTH_TIDYING = 1 / 200.0;
 
-  /** It also waits for calm, since the night's slices are about to be spread. */
-  private static final Duration CALM = Duration.ofSeconds(30);
+  /** It also waits for calm, and until the slices have been spread. */
+  private static final Duration CALM = Duration.ofSeconds(10);
 
   /** But not with this share, as when all pieces are being sorted. A third would cost a build. */
   private static final double PRESSING = 1 / 8.0;
@@ -228,7 +228,9 @@ final class Upkeep {
         current
             && isUntidy()
             && mayTidy.getAsBoolean()
-            && (pressing || hasWaited(changedAt, CALM) || hasWaited(tidyAt, PATIENCE));
+            && (pressing
+                || (hasWaited(changedAt, CALM) && !node.hasSlices(partitions))
+                || hasWaited(tidyAt, PATIENCE));
     if (slot.isStored() && !tidying) {
       return;
     }

@@ -4,7 +4,6 @@ import aloof.chore.Stage;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,41 +14,36 @@ public final class HeapTrimmer {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final long LEAST_SLACK_BYTES = 224 << 20;
 
+  /** A node at rest collects early at most this often, since a chore can make garbage fast. */
+  private static final Duration BETWEEN_EARLY_TRIMS = Duration.ofSeconds(15);
+
   private HeapTrimmer() {}
+
+  /** A heap under {@code fromBytes} is left alone. */
+  public static void trimForever(long fromBytes, Scheduler scheduler) {
+    trimForever(fromBytes, Optional::empty, scheduler);
+  }
 
   /**
    * Slack in proportion to the live size keeps the collections' total cost linear in growth.
    *
-   * @param fromBytes a smaller heap is left alone
+   * @param stages a node's. A collection stops it for 0.3 s, so it leaves room for a night's
+   *     garbage, and begins each night with little
    */
-  public static void trimForever(long fromBytes, Scheduler scheduler) {
-    trimForever(fromBytes, () -> LEAST_SLACK_BYTES, scheduler);
-  }
-
-  /**
-   * For a server, which has a stage if it is a node. A collection stops a node for 0.3 s, so it
-   * leaves room for a night's garbage, and begins each night with little.
-   */
-  static void trimForever(Supplier<Optional<Stage>> stages, Scheduler scheduler) {
-    trimForever(
-        0,
-        () ->
-            stages
-                .get()
-                .map(stage -> stage.isNight() ? 2 * LEAST_SLACK_BYTES : LEAST_SLACK_BYTES / 2)
-                .orElse(LEAST_SLACK_BYTES),
-        scheduler);
-  }
-
-  private static void trimForever(long fromBytes, LongSupplier leastSlack, Scheduler scheduler) {
+  static void trimForever(long fromBytes, Supplier<Optional<Stage>> stages, Scheduler scheduler) {
     long live = 0;
+    long trimmedAt = scheduler.nanos();
     while (true) {
       scheduler.sleep(PAUSE);
+      boolean early = scheduler.nanos() - trimmedAt >= BETWEEN_EARLY_TRIMS.toNanos();
+      double share = stages.get().map(stage -> stage.isNight() ? 2 : early ? 0.5 : 1).orElse(1.0);
       // G1 frees part of what it has found dead only in its next few pauses.
       live = Math.min(live, usedBytes());
-      if (usedBytes() > Math.max(fromBytes, live + Math.max(leastSlack.getAsLong(), live / 4))) {
+      long slack = Math.max((long) (share * LEAST_SLACK_BYTES), live / 4);
+      if (usedBytes() > Math.max(fromBytes, live + slack)) {
         System.gc();
         live = usedBytes();
+        trimmedAt = scheduler.nanos();
       }
     }
   }

@@ -108,7 +108,7 @@ public final class ProcessContext {
         new DiskWatch(
             self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
     scheduler.keep("watch the disk", disk::runForever);
-    scheduler.keep("heap", () -> HeapTrimmer.trimForever(() -> stage.get(), scheduler));
+    scheduler.keep("heap", () -> HeapTrimmer.trimForever(0, () -> stage.get(), scheduler));
     seats = new Seats(site(config), seatingFile(data));
     addressCheck =
         new AddressCheck(

@@ -163,6 +163,12 @@ public final class IndexFeed implements IndexedNode {
   }
 
   @Override
+  public boolean hasSlices(List<Integer> partitions) {
+    CatalogView view = current(partitions);
+    return partitions.stream().anyMatch(p -> !view.bundles(p, Long.MAX_VALUE).isEmpty());
+  }
+
+  @Override
   public Stage stage() {
     return night.stage();
   }

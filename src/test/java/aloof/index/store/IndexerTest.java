@@ -254,6 +254,45 @@ class IndexerTest extends SimulatedIndexer {
   }
 
   @Test
+  void theListsOfARunOnAnOldSnapshotShareItsIndexWhichSoonGoes() {
+    Shard old = node.shard();
+    IntStream.range(0, 50).forEach(_ -> node.nextNight());
+    idle(3);
+    List<Long> indexed = new ArrayList<>();
+    for (int pause : new int[] {1, 15, 0}) {
+      long before = node.indexed.get();
+      perform(
+          () -> {
+            TestNode.check(indexer.store().open(old, 1, false), old, process);
+            return true;
+          });
+      indexed.add(node.indexed.get() - before);
+      idle(pause);
+    }
+    assertEquals(List.of((long) RECORDS, 0L, (long) RECORDS), indexed);
+  }
+
+  @Test
+  void aNodeThatGainsOrLosesAPartitionIndexesOnlyWhatIsNew() {
+    List<LiveRows> gained = List.copyOf(node.pieces.subList(0, 20));
+    node.pieces.removeAll(gained);
+    idle(3);
+    long before = node.indexed.get();
+    node.partitions = List.of(0, 1);
+    node.pieces.addAll(gained);
+    idle(30);
+    restart();
+    assertEquals(0, run());
+    idle(3);
+    node.partitions = TestNode.SHARD;
+    node.pieces.removeAll(gained);
+    idle(200);
+    assertEquals(0, run());
+    assertEquals(RECORDS / 5, node.indexed.get() - before);
+    assertNoLitter();
+  }
+
+  @Test
   void workAndDiskLevelOffOverThirtyNights() {
     idle(3);
     run();

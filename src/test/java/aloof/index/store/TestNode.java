@@ -46,6 +46,7 @@ final class TestNode implements IndexedNode {
   private static final int K = 10;
 
   final List<LiveRows> pieces = new ArrayList<>();
+  List<Integer> partitions = SHARD;
   Schema schema = Generator.SCHEMA;
   Duration sinceRun = Duration.ofDays(1);
   boolean loading;
@@ -156,7 +157,7 @@ final class TestNode implements IndexedNode {
   }
 
   Shard shard() {
-    return new Shard(SHARD, position, List.copyOf(pieces), schema);
+    return new Shard(partitions, position, List.copyOf(pieces), schema);
   }
 
   Index open(IndexStore store, boolean cold) {
@@ -215,7 +216,7 @@ final class TestNode implements IndexedNode {
 
   @Override
   public List<List<Integer>> shards() {
-    return List.of(SHARD);
+    return List.of(partitions);
   }
 
   @Override
