@@ -5,6 +5,7 @@ import aloof.index.build.Base;
 import aloof.index.build.Blocks;
 import aloof.index.build.Segment;
 import aloof.kernel.BlockLayout;
+import aloof.model.Unavailable;
 import aloof.task.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,6 +35,15 @@ final class Saver {
   /** Throws unless the disk can take a shard's index, and as much again while it is sorted. */
   void requireRoom(Shard shard) {
     folder.requireRoom(2 * shard.indexBytes());
+  }
+
+  boolean hasRoom(Shard shard) {
+    try {
+      requireRoom(shard);
+      return true;
+    } catch (Unavailable _) {
+      return false;
+    }
   }
 
   /**

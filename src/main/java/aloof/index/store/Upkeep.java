@@ -6,6 +6,7 @@ import aloof.chore.Stage;
 import aloof.chore.Yielding;
 import aloof.index.build.Base;
 import aloof.index.build.Revision;
+import aloof.index.build.Segment;
 import aloof.index.search.Index;
 import aloof.task.Scheduler;
 import com.google.common.collect.Sets;
@@ -27,6 +28,12 @@ final class Upkeep {
 
   /** But not with this share, as when all pieces are being sorted. A third would cost a build. */
   private static final double PRESSING = 1 / 8.0;
+
+  /**
+   * With so many times the stored records, tidying would split most cells, and read their rows one
+   * by one. Where those are on the disk, that takes several times as long as a build.
+   */
+  private static final double OVERGROWN = 9 / 8.0;
 
   /** It gives way to nights for this long, and so do a stand-in's indexes. */
   private static final Duration TIDYING_DELAY = Duration.ofMinutes(15);
@@ -66,6 +73,9 @@ final class Upkeep {
 
   /** Whether only a build can make it so. */
   private boolean outgrown;
+
+  /** Whether it is current, but a build would serve better. */
+  private boolean overgrown;
 
   private boolean preloaded;
 
@@ -184,7 +194,7 @@ final class Upkeep {
   }
 
   private boolean isUntidy() {
-    return backlog - tidiedBacklog >= WORTH_TIDYING;
+    return overgrown || backlog - tidiedBacklog >= WORTH_TIDYING;
   }
 
   /**
@@ -222,15 +232,14 @@ final class Upkeep {
   }
 
   private void write(boolean own) {
-    boolean pressing = backlog - tidiedBacklog >= PRESSING;
+    boolean pressing = backlog - tidiedBacklog >= PRESSING && !overgrown;
     BooleanSupplier mayTidy = () -> deadline.admits() && (pressing || !isLoading());
+    boolean calm = hasWaited(changedAt, CALM) && !node.hasSlices(partitions);
     boolean tidying =
         current
             && isUntidy()
             && mayTidy.getAsBoolean()
-            && (pressing
-                || (hasWaited(changedAt, CALM) && !node.hasSlices(partitions))
-                || hasWaited(tidyAt, PATIENCE));
+            && (pressing || calm || hasWaited(tidyAt, PATIENCE));
     if (slot.isStored() && !tidying) {
       return;
     }
@@ -247,13 +256,35 @@ final class Upkeep {
   }
 
   private void tidy(Newest newest, BooleanSupplier inTheWay) {
-    if (newest.revision.needsBuild()) {
-      slot.dropIf(kept -> kept.base().hasSegmentsOf(newest.base));
+    if ((overgrown || newest.revision.needsBuild()) && saver.hasRoom(newest.shard)) {
+      renew(newest);
       return;
     }
     new Rewriter(slot, saver, newest.revision, newest.base, yielding(inTheWay)).tidy();
     backlog = newest.revision.backlog();
     tidiedBacklog = backlog;
+    overgrown = false;
+  }
+
+  /** Builds from nothing, while the old base serves any run that comes. */
+  private void renew(Newest old) {
+    Yielding background = yielding(() -> !deadline.admits());
+    Slot.Kept before = slot.kept();
+    Base built = store.build(old.shard, false, background).base();
+    current = false;
+    slot.turns.take(
+        () -> {
+          Slot.Kept kept = slot.kept();
+          // A run may have built its own meanwhile.
+          if (before != null
+              && kept != null
+              && kept.builtIn() == before.builtIn()
+              && kept.serves(old.shard.schema())) {
+            slot.keep(kept.with(built));
+          }
+          return built;
+        });
+    saver.save(background);
   }
 
   private void erase(Stock stock, BooleanSupplier inTheWay) {
@@ -316,6 +347,9 @@ final class Upkeep {
             kept == null || outgrown ? 0 : kept.builtIn()));
     outgrown = false;
     current = true;
+    overgrown =
+        next.pieces().records()
+            > OVERGROWN * base.lasting().stream().mapToLong(Segment::records).sum();
     backlog = next.backlog();
     tidiedBacklog = Math.min(tidiedBacklog, backlog);
     return Optional.of(new Newest(shard, next, base));

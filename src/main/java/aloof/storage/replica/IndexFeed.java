@@ -28,8 +28,11 @@ public final class IndexFeed implements IndexedNode {
 
   private static final Duration LOAD_TIME = Duration.ofSeconds(3);
 
-  /** While a load is open, a lull this long is the bank waiting for its slowest machine. */
-  private static final Duration LULL = Duration.ofSeconds(30);
+  /**
+   * While a load is open, a lull this long is its check, or the bank waiting for its slowest
+   * machine. An index that was built then would be overgrown at once.
+   */
+  private static final Duration LULL = Duration.ofMinutes(3);
 
   private final String self;
 

@@ -278,17 +278,49 @@ class IndexerTest extends SimulatedIndexer {
     node.pieces.removeAll(gained);
     idle(3);
     long before = node.indexed.get();
+    node.inNight = true;
     node.partitions = List.of(0, 1);
     node.pieces.addAll(gained);
+    idle(1);
+    assertEquals(0, run());
+    assertEquals(RECORDS / 5, node.indexed.get() - before);
+    node.inNight = false;
     idle(30);
     restart();
     assertEquals(0, run());
     idle(3);
+    before = node.indexed.get();
     node.partitions = TestNode.SHARD;
     node.pieces.removeAll(gained);
     idle(200);
     assertEquals(0, run());
-    assertEquals(RECORDS / 5, node.indexed.get() - before);
+    assertEquals(before, node.indexed.get());
+    assertNoLitter();
+  }
+
+  @Test
+  void anOvergrownIndexIsBuiltAnewInARestAndServesUntilThen() {
+    List<LiveRows> late = List.copyOf(node.pieces.subList(75, 100));
+    node.pieces.removeAll(late);
+    idle(3);
+    node.pieces.addAll(late);
+    node.deleteFirstRow();
+    idle(1);
+    node.whenIndexing =
+        () -> {
+          node.whenIndexing = () -> {};
+          node.sinceRun = Duration.ZERO;
+        };
+    idle(30);
+    assertEquals(Duration.ZERO, node.sinceRun, "a build has begun");
+    assertEquals(0, run());
+    long before = node.indexed.get();
+    node.sinceRun = Duration.ofDays(1);
+    idle(100);
+    assertEquals(RECORDS, node.indexed.get() - before);
+    restart();
+    assertEquals(0, run());
+    idle(3);
     assertNoLitter();
   }
 
