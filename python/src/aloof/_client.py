@@ -175,6 +175,8 @@ class Client:
                 "time": TIME,
             },
         )
+        if "after" in review["run"]:
+            frame["late"] = pd.Series([row.get("late", False) for row in rows], dtype="bool")
         attributes = [row.get("attributes", {}) for row in rows]
         add_named(frame, "attribute_", review["attributes"], attributes, "string")
         values = [row.get("values", {}) for row in rows]
@@ -360,6 +362,8 @@ def _warn_about(run: Json) -> None:
             warnings.warn(f"Run {run['run']} {doubt} {', '.join(run[field])}.", stacklevel=3)
     if since := run.get("unlistedSince"):
         warnings.warn(f"The schedule has no list from {since} to {run['since']}.", stacklevel=3)
+    if skipped := run.get("lateSkipped"):
+        warnings.warn(f"Run {run['run']} takes in no late records. {skipped}", stacklevel=3)
 
 
 def _warn_of_lack(answer: Json, stacklevel: int) -> None:

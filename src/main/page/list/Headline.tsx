@@ -85,6 +85,19 @@ export function Notices({
           {shown.since}.
         </Notice>
       )}
+      {shown?.lateSkipped && (
+        <Notice tone="warn" title="This list takes in no late records.">
+          {shown.lateSkipped}
+        </Notice>
+      )}
+      {!!shown?.laterRecords && shown.lateSince && (
+        <Notice
+          tone="warn"
+          title={`Too late for this list: ${count(shown.laterRecords)} of the records loaded since snapshot ${shown.after}.`}
+        >
+          They are from before {time(shown.lateSince)}, and count only as neighbors here.
+        </Notice>
+      )}
       {shown?.shrunkBanks && (
         <Notice tone="warn" title={`Most records of ${shown.shrunkBanks.join(', ')} are gone since the list before.`}>
           If that was a mistake, the bank can undo it for a day.
@@ -131,6 +144,7 @@ export function Headline({ question, review }: { question: Question; review: Sch
         </div>
         <small>
           Top {count(Math.min(run.top, listable))} of {count(listable)} records {windowOf(run)}
+          {run.lateRecords !== undefined && `, ${count(run.lateRecords)} of them late`}
           {extrasOf(run)}
         </small>
       </div>

@@ -2,7 +2,7 @@ import { me } from '../api/session';
 import type { Row, Schemas } from '../api/types';
 import { CaseLink } from '../record/Attributes';
 import { drafts, stateOf } from '../record/drafts';
-import { ChangeChip, VerdictChip } from '../record/labels';
+import { ChangeChip, LateChip, VerdictChip } from '../record/labels';
 import { RecordLink, recordRow } from '../record/RecordLink';
 import { saving } from '../record/saving';
 import { count, score } from '../ui/format';
@@ -103,7 +103,7 @@ export function Rows({ review, filter, openId, colleaguesOn }: Props) {
             (row) => row.ownBankScore !== undefined && score(row.ownBankScore),
             'number roomy',
           ],
-        ['Change', (row) => <ChangeChip change={row.change} />, 'change'],
+        ['Change', (row) => (row.late ? <LateChip /> : <ChangeChip change={row.change} />), 'change'],
         mine && ['Driven by', drivers, 'drivers'],
         mine && ['Verdict', verdict, 'verdicts'],
       ]}

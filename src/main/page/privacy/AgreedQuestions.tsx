@@ -9,8 +9,17 @@ import { changePolicy } from './edits';
 
 type Agreed = Schemas['Agreed'];
 
-export const describe = ({ top, neighbors, windowHours, method, perBank, neighborsBeforeHours: lag }: Agreed) =>
+export const describe = ({
+  top,
+  neighbors,
+  windowHours,
+  method,
+  perBank,
+  neighborsBeforeHours: lag,
+  lateHours,
+}: Agreed) =>
   `The top ${count(top)} of ${windowHours ? `a window of ${count(windowHours)} hours` : 'all records'}, ` +
+  (lateHours ? `with records up to ${count(lateHours)} hours late, ` : '') +
   (perBank ? `and ${count(perBank)} for each bank, ` : '') +
   `with ${count(neighbors)} neighbors${lag === undefined ? '' : ` that end up to ${count(lag)} hours before it`}, ` +
   `by ${method === 'classic' ? 'the classic method' : 'the ladder'}`;
@@ -20,7 +29,7 @@ const RISK = 'A night that asks this may then end without a list, for all banks.
 interface Consent {
   question: Agreed;
   given: boolean;
-  /** It takes the place of one with more for each bank, which a mere consent would leave in force. */
+  /** It takes the place of one with more for each bank or later records, which a mere consent would leave in force. */
   lowers?: boolean;
   /** Of the policy that she saw. */
   revision: number;
@@ -52,11 +61,17 @@ export function AgreedQuestions({ agreed, revision }: { agreed: Agreed[]; revisi
       method: String(data.get('method')),
       perBank: numberIn(data, 'perBank'),
       neighborsBeforeHours: numberIn(data, 'lag'),
+      lateHours: numberIn(data, 'late'),
     };
-    const { perBank = 0 } =
-      agreed.find((each) => describe({ ...each, perBank: question.perBank }) === describe(question)) ?? {};
-    const lowers = perBank > (question.perBank ?? 0);
-    if (!lowers || confirm(`You have agreed to ${count(perBank)} for each bank. Lower that? ${RISK}`))
+    const extras = { perBank: question.perBank, lateHours: question.lateHours };
+    const { perBank = 0, lateHours = 0 } =
+      agreed.find((each) => describe({ ...each, ...extras }) === describe(question)) ?? {};
+    const more = [
+      perBank > (question.perBank ?? 0) && `${count(perBank)} for each bank`,
+      lateHours > (question.lateHours ?? 0) && `records up to ${count(lateHours)} hours late`,
+    ].filter(Boolean);
+    const lowers = more.length > 0;
+    if (!lowers || confirm(`You have agreed to ${more.join(' and ')}. Lower that? ${RISK}`))
       change.run({ question, given: true, lowers, revision });
   };
   return (
@@ -86,6 +101,9 @@ export function AgreedQuestions({ agreed, revision }: { agreed: Agreed[]; revisi
         </Field>
         <Field label="Window in hours">
           <WholeNumber id="agree-hours" name="hours" placeholder="All records" />
+        </Field>
+        <Field label="Hours late">
+          <WholeNumber id="agree-late" name="late" placeholder="None" />
         </Field>
         <Field label="For each bank">
           <WholeNumber id="agree-per-bank" name="perBank" placeholder="None" />

@@ -2,7 +2,7 @@ import type { Row, Schemas } from '../api/types';
 import { count, number, percent, score } from '../ui/format';
 import { Bar, Chip, Fact, Facts, Hint, Typed, Value } from '../ui/parts';
 import { Table } from '../ui/Table';
-import { ChangeChip } from './labels';
+import { ChangeChip, LateChip } from './labels';
 
 const Features = ({ label, features }: { label: string; features: Schemas['FeatureValue'][] }) => (
   <Table
@@ -35,7 +35,7 @@ function place({ rank, bankRank }: Row) {
 /** The panel may be all that is on the screen, so it says itself what its list lacks. */
 export const Standing = ({ record: { row, provisional, absentBanks } }: { record: Schemas['OwnRecord'] }) => (
   <p className="standing">
-    <ChangeChip change={row.change} /> {place(row)}
+    <ChangeChip change={row.change} /> {row.late && <LateChip />} {place(row)}
     {row.previousRank && `, before ${count(row.previousRank)}`}{' '}
     {absentBanks && (
       <Chip tone="warn">

@@ -19,3 +19,9 @@ export const VerdictChip = ({ kind }: { kind?: VerdictKind }) =>
 
 export const ChangeChip = ({ change }: Pick<Row, 'change'>) =>
   change && <Chip tone={change === 'new' ? 'busy' : 'plain'}>{CHANGES[change]}</Chip>;
+
+export const LateChip = () => (
+  <span title="It is from before this list’s window, and was loaded or corrected since the list before">
+    <Chip tone="warn">Late</Chip>
+  </span>
+);

@@ -78,6 +78,7 @@ function Summary({ run }: { run: Run }) {
         neighbors, asked for by {run.requestedBy} on {time(run.requestedAt)}
         {run.question && `, as the question “${run.question}”`}
         {windowOf(run) && `, of events ${windowOf(run)}`}
+        {run.late && `, or up to ${run.late} earlier if loaded after snapshot ${run.after}`}
         {extrasOf(run)}
       </Hint>
       {run.group && <Group run={run} />}

@@ -399,17 +399,24 @@ final class BankSession {
     if (open == null || !isWhole(open) || pin == null) {
       throw new Unavailable(bank + " is unreachable.");
     }
-    CompletableFuture<FromBank> call =
-        open.call(ToBank.newBuilder().setSolve(request).setPin(pin).setNow(lead.now()));
+    var message = ToBank.newBuilder().setSolve(request).setPin(pin).setNow(lead.now());
+    long after = request.getQuestion().getWindow().getAfter();
+    if (after != 0) {
+      Optional.of(lead.ledger.snapshot(after))
+          .filter(earlier -> Records.covers(earlier, bank))
+          .ifPresent(earlier -> message.setAfterPin(Records.pin(earlier, bank)));
+    }
+    CompletableFuture<FromBank> call = open.call(message);
     lead.scheduler.join(CompletableFuture.anyOf(call, over));
     if (!call.isDone()) {
       throw new Unavailable("The run has stopped.");
     }
-    if (lead.scheduler.join(call).getFault() == BankFault.SNAPSHOT_GONE) {
+    BankFault fault = lead.scheduler.join(call).getFault();
+    if (fault == BankFault.SNAPSHOT_GONE || fault == BankFault.AFTER_GONE) {
       open.pinsChecked.clear();
       throw new Refusal(
           "%s no longer has snapshot %d: it lost data, was restored from a backup, or released it when it was removed."
-              .formatted(bank, snapshot));
+              .formatted(bank, fault == BankFault.AFTER_GONE ? after : snapshot));
     }
     return answer(call, FromBank.KindCase.SOLVED).getSolved();
   }

@@ -197,7 +197,9 @@ final class Leader {
       start = Math.max(start, Nightly.deadline(settings.getSchedule(), fire, Long.MAX_VALUE));
     }
     if (lead.now() >= start) {
-      lead.write(LeaderTerm.command().setFire(fire));
+      lead.write(
+          LeaderTerm.command()
+              .setFire(new ScheduleConsent(lead.ledger).withLate(fire, lead.now())));
     }
     return lead.until(start);
   }

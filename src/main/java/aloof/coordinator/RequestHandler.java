@@ -1,7 +1,6 @@
 package aloof.coordinator;
 
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.privacy.Agreed;
 import aloof.ledger.AuditRules;
 import aloof.ledger.Coverage;
 import aloof.ledger.Ledger;
@@ -282,22 +281,14 @@ final class RequestHandler {
     return change.hasSchedule()
         ? change.toBuilder()
             .setSchedule(
-                Nightly.planned(withDefaults(change.getSchedule()), old, lead.history, lead.now()))
+                Nightly.planned(
+                    new ScheduleConsent(ledger).withDefaults(change.getSchedule()),
+                    old,
+                    lead.history,
+                    lead.now()))
             .setIfNextAt(old.getNextAt())
             .build()
         : change;
-  }
-
-  /**
-   * The day's list is left out while any bank's policy lacks it. A bank that has reported none is
-   * new.
-   */
-  private NightlySchedule withDefaults(NightlySchedule schedule) {
-    boolean agreed =
-        ledger.members().names().stream()
-            .map(bank -> ledger.members().member(bank).getProgress().getSafeguards())
-            .allMatch(kept -> !kept.hasPolicy() || Agreed.hasNewDefaults(kept.getPolicy()));
-    return agreed ? Nightly.withDay(schedule) : schedule;
   }
 
   private ConsortiumOverview overview() {
@@ -315,6 +306,7 @@ final class RequestHandler {
         .addAllBanks(ledger.members().names())
         .addAllUnreachable(unreachable)
         .setSettings(settings)
+        .putAllLateSkipped(new ScheduleConsent(ledger).lateSkipped(settings.getSchedule()))
         .setFoundingSchema(ledger.schema())
         .setStatus(status)
         .addAllRunning(lead.history.running().stream().map(this::live).toList())

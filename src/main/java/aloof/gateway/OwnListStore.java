@@ -23,6 +23,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.solve.bank.OwnLists;
 import aloof.task.Scheduler;
+import com.google.common.base.Joiner;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -66,7 +67,7 @@ public final class OwnListStore implements OwnLists, StateMachine {
   }
 
   @Override
-  public String keep(long run, List<Entry> list) {
+  public String keep(long run, List<Entry> list, List<Integer> late) {
     ByteBuffer random =
         ByteBuffer.allocate(2 * Long.BYTES)
             .putLong(scheduler.randomLong())
@@ -74,7 +75,7 @@ public final class OwnListStore implements OwnLists, StateMachine {
     var command =
         OwnListCommand.newBuilder()
             .setSalt(ByteString.copyFrom(random.array()))
-            .setList(Stored.pack(list));
+            .setList(Stored.pack(list).toBuilder().addAllLate(late));
     return log.submit(this, FeatureLevel.FIFTH, command.build().toByteString(), TIMEOUT)
         .toStringUtf8();
   }
@@ -86,9 +87,16 @@ public final class OwnListStore implements OwnLists, StateMachine {
 
   /** Empty if the run has none, or the bank has lost it. */
   public Optional<List<Entry>> find(RunRecord run) {
-    return digest(run)
-        .flatMap(files::read)
-        .map(bytes -> Stored.unpack(Stored.parse(PackedList.parser(), bytes)));
+    return packed(run).map(Stored::unpack);
+  }
+
+  /** The places of that list's late records. */
+  public List<Integer> latePlaces(RunRecord run) {
+    return packed(run).map(PackedList::getLateList).orElse(List.of());
+  }
+
+  private Optional<PackedList> packed(RunRecord run) {
+    return digest(run).flatMap(files::read).map(bytes -> Stored.parse(PackedList.parser(), bytes));
   }
 
   public boolean isLost(RunRecord run) {
@@ -124,7 +132,9 @@ public final class OwnListStore implements OwnLists, StateMachine {
             .setRun(Coverage.withAbsent(UnlistedHours.lessForgotten(run, history), history));
     if (RunResult.hasList(run)) {
       reply.setList(
-          Stored.pack(find(run).map(atHome).orElseThrow(() -> new Refusal(whyMissing(run)))));
+          Stored.pack(find(run).map(atHome).orElseThrow(() -> new Refusal(whyMissing(run))))
+              .toBuilder()
+              .addAllLate(latePlaces(run)));
     }
     return reply.build();
   }
@@ -152,9 +162,12 @@ public final class OwnListStore implements OwnLists, StateMachine {
   public ByteString apply(long index, ByteString bytes) {
     OwnListCommand command = Stored.parse(OwnListCommand.parser(), bytes);
     salt = salt.isEmpty() ? command.getSalt() : salt;
+    List<Integer> late = command.getList().getLateList();
+    // Two questions may have one list, with other records late.
+    String content = Entry.digest(Stored.unpack(command.getList())) + Joiner.on(',').join(late);
     String digest =
         Hashing.hmacSha256(salt.toByteArray())
-            .hashString(Entry.digest(Stored.unpack(command.getList())), StandardCharsets.UTF_8)
+            .hashString(content, StandardCharsets.UTF_8)
             .toString();
     if (!files.contains(digest)) {
       files.put(digest, command.getList().toByteString());

@@ -113,7 +113,7 @@ final class RunHost {
         report.run();
         egress.synced(call, reply);
       } else {
-        solve(call, message.getSolve(), message.getPin(), egress, ledger);
+        solve(message, egress, ledger);
       }
     } catch (CancellationException e) {
       egress.fault(call, BankFault.BANK_UNAVAILABLE);
@@ -219,12 +219,9 @@ final class RunHost {
         .toList();
   }
 
-  private void solve(
-      long call,
-      BankRequest request,
-      PositionMark pin,
-      Egress egress,
-      Consumer<BankSpending> ledger) {
+  private void solve(ToBank message, Egress egress, Consumer<BankSpending> ledger) {
+    long call = message.getCall();
+    BankRequest request = message.getSolve();
     Question question = request.getQuestion();
     Optional<RunRecord> registered = registered(question);
     if (registered.isEmpty()) {
@@ -233,8 +230,13 @@ final class RunHost {
       egress.fault(call, BankFault.RUN_NOT_REGISTERED);
       return;
     }
-    if (!hasPinned(question.getSnapshot(), pin)) {
+    if (!hasPinned(question.getSnapshot(), message.getPin())) {
       egress.fault(call, BankFault.SNAPSHOT_GONE);
+      return;
+    }
+    if (message.hasAfterPin()
+        && !hasPinned(question.getWindow().getAfter(), message.getAfterPin())) {
+      egress.fault(call, BankFault.AFTER_GONE);
       return;
     }
     if (!schemas.isAgreed(question.getSnapshot())) {
@@ -254,8 +256,11 @@ final class RunHost {
     hold(question.getRun());
     try {
       RunRecord run = registered.get();
-      BankRequest whole =
-          request.toBuilder().setQuestion(privacy.admission().question(run)).build();
+      Question.Builder atHome = privacy.admission().question(run).toBuilder().clearAfterPosition();
+      if (message.hasAfterPin()) {
+        atHome.setAfterPosition(message.getAfterPin().getPosition());
+      }
+      BankRequest whole = request.toBuilder().setQuestion(atHome).build();
       reply =
           question.getMethod() == Question.Method.SCORE
               ? scorer.handle(whole, scores.subjects(run))

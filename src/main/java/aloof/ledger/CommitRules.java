@@ -51,6 +51,12 @@ final class CommitRules {
           certificate.getOwnDigest().isEmpty() == (question.getPerBank() == 0)
               && certificate.getOwnLength() == Math.min(question.getPerBank(), mayList),
           bank + " has not certified an own list of the right length");
+      require(
+          certificate.getLateness().getPlacesList().stream()
+              .allMatch(
+                  place ->
+                      place >= 0 && place < list.size() && list.get(place).bank().equals(bank)),
+          bank + " has marked another's record as late");
       records += certificate.getRecords();
       listable += mayList;
     }

@@ -72,6 +72,8 @@ public record GroupJson(
             .sum(),
         own.stream().mapToLong(RunResult::newRecords).sum(),
         // The runs wait side by side.
-        own.stream().mapToLong(BankTally::getAwaitedMillis).max().orElse(0) / 1000.0);
+        own.stream().mapToLong(BankTally::getAwaitedMillis).max().orElse(0) / 1000.0,
+        null,
+        null);
   }
 }

@@ -25,7 +25,13 @@ public final class Groups {
   static SequencedMap<String, Question> asked(StartRun start, History history, int format) {
     Question how =
         Coverage.normalized(
-            start.getQuestion().toBuilder().clearRun().clearGroup().clearSchema().build(), history);
+            start.getQuestion().toBuilder()
+                .clearRun()
+                .clearGroup()
+                .clearSchema()
+                .clearAfterPosition()
+                .build(),
+            history);
     SequencedMap<String, Question> asked = new LinkedHashMap<>();
     if (start.getQuestionsCount() == 0) {
       asked.put(start.getStanding(), how);

@@ -6,6 +6,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.AdmitBank;
 import aloof.proto.BankTally;
+import aloof.proto.Certificate;
 import aloof.proto.ChangeSettings;
 import aloof.proto.CutSnapshot;
 import aloof.proto.Feeds;
@@ -56,7 +57,7 @@ public final class Ledger implements StateMachine {
   public static final String SCHEDULE = "schedule";
 
   /** Of commands and saved states, the ledger's and its copies'. Release 0.N.0 wrote format N. */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   public static final String OUTDATED =
       "Another change has reached the ledger since this one was sent, so nothing was changed. Look again, and repeat it if it is still wanted.";
@@ -432,7 +433,10 @@ public final class Ledger implements StateMachine {
   }
 
   public boolean isInUse(long snapshot) {
-    return history.running().stream().anyMatch(run -> run.getQuestion().getSnapshot() == snapshot);
+    return history.running().stream()
+        .map(RunRecord::getQuestion)
+        .anyMatch(
+            asked -> asked.getSnapshot() == snapshot || asked.getWindow().getAfter() == snapshot);
   }
 
   /** Refuses a question that is past a limit. */
@@ -468,6 +472,7 @@ public final class Ledger implements StateMachine {
         check(each);
       }
       AuditRules.check(each, history);
+      SnapshotRules.checkAfter(each, history);
     }
     Question question = asked.firstEntry().getValue();
     checkRoom(question, asked.size(), requestedBy, format);
@@ -611,14 +616,19 @@ public final class Ledger implements StateMachine {
     for (BankTally.Builder bank : tally.getBanksBuilderList()) {
       commit.getCertificatesList().stream()
           .filter(certificate -> certificate.getBank().equals(bank.getBank()))
-          .forEach(
-              certificate ->
-                  bank.setRecords(certificate.getRecords())
-                      .setOwnDigest(certificate.getOwnDigest())
-                      .setOwnCutoff(certificate.getOwnCutoff())
-                      .setRecordsInWindow(certificate.getRecordsInWindow()));
+          .forEach(certificate -> certify(bank, certificate));
     }
     return tally.build();
+  }
+
+  private static void certify(BankTally.Builder bank, Certificate certificate) {
+    bank.setRecords(certificate.getRecords())
+        .setOwnDigest(certificate.getOwnDigest())
+        .setOwnCutoff(certificate.getOwnCutoff())
+        .setRecordsInWindow(certificate.getRecordsInWindow());
+    if (certificate.hasLateness()) {
+      bank.setLateness(certificate.getLateness());
+    }
   }
 
   /** An audit's certificates cover only its suspects, so its list is compared and never kept. */

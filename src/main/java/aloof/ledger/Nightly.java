@@ -98,14 +98,19 @@ public final class Nightly {
   }
 
   /**
-   * A schedule that names no question of its own also gets the day's, with a list for each bank.
+   * A schedule that names no question of its own also gets the day's, with a list for each bank and
+   * late records.
    */
   public static NightlySchedule withDay(NightlySchedule schedule) {
     Question usual = StandingQuestions.ask(StandingQuestions.USUAL, Question.getDefaultInstance());
     if (schedule.getQuestionsCount() > 0 || !schedule.getQuestion().equals(usual)) {
       return schedule;
     }
-    var day = StandingQuestions.USUAL.toBuilder().setName("day").setPerBank(Limits.USUAL_PER_BANK);
+    var day =
+        StandingQuestions.USUAL.toBuilder()
+            .setName("day")
+            .setPerBank(Limits.USUAL_PER_BANK)
+            .setLateMillis(Limits.USUAL_LATE.toMillis());
     // A night that waits for the same day's feeds can't list whole days.
     boolean sameDay =
         !schedule.getWaitUntil().isEmpty()

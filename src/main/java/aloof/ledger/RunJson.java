@@ -4,6 +4,7 @@ import aloof.model.Entry;
 import aloof.model.Neighborhood;
 import aloof.model.Refusal;
 import aloof.model.Score;
+import aloof.model.Spans;
 import aloof.model.TimeWindows;
 import aloof.proto.BankTally;
 import aloof.proto.Progress;
@@ -11,6 +12,7 @@ import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RungCount;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.TimeWindow;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.google.common.base.Strings;
 import java.io.StringWriter;
@@ -60,8 +62,21 @@ public final class RunJson {
           @Nullable Instant since,
       @JsonPropertyDescription("Only records with an event time before this are listed.")
           @Nullable Instant until,
-      @JsonPropertyDescription("The records between those times, once the list is committed.")
+      @JsonPropertyDescription(
+              "Late records from up to so long before since are listed too, such as 7d.")
+          @Nullable String late,
+      @JsonPropertyDescription("That is, from this event time on.") @Nullable Instant lateSince,
+      @JsonPropertyDescription(
+              "A record is late if this snapshot lacked it, or held it with other values or another time.")
+          @Nullable Long after,
+      @JsonPropertyDescription("Why the schedule asked its question without late records.")
+          @Nullable String lateSkipped,
+      @JsonPropertyDescription(
+              "The records between those times and the late ones, once the list is committed.")
           @Nullable Long recordsInWindow,
+      @JsonPropertyDescription("Those of them that are late.") @Nullable Long lateRecords,
+      @JsonPropertyDescription("The records that would be late, but are from before lateSince.")
+          @Nullable Long laterRecords,
       Question.Method method,
       boolean cold,
       @JsonPropertyDescription("From the request to the end.") double seconds,
@@ -138,13 +153,21 @@ public final class RunJson {
       long disclosedRecords,
       long newlyDisclosedRecords,
       @JsonPropertyDescription("For how long the run waited for this bank and no other.")
-          double awaitedSeconds) {}
+          double awaitedSeconds,
+      @Nullable Long lateRecords,
+      @Nullable Long laterRecords) {}
 
   public record Rung(String name, long settled, long open, double seconds) {}
 
   public record Phase(String name, double seconds) {}
 
-  public record Outlier(int rank, String bank, String id, double score) {}
+  public record Outlier(
+      int rank,
+      String bank,
+      String id,
+      double score,
+      @JsonPropertyDescription("Present if the record is from before since.")
+          @Nullable Boolean late) {}
 
   public enum SnapshotStatus {
     CUTTING,
@@ -179,7 +202,9 @@ public final class RunJson {
   public static Run of(RunResult result, String lacks) {
     List<Outlier> outliers = new ArrayList<>();
     for (Entry entry : result.list()) {
-      outliers.add(new Outlier(outliers.size() + 1, entry.bank(), result.id(entry), entry.score()));
+      Boolean late = result.late().contains(outliers.size()) ? true : null;
+      outliers.add(
+          new Outlier(outliers.size() + 1, entry.bank(), result.id(entry), entry.score(), late));
     }
     return describe(result.run(), null, lacks, result.hasList() ? outliers : null);
   }
@@ -201,6 +226,8 @@ public final class RunJson {
     Question question = run.getQuestion();
     Progress progress = run.getTally().getProgress();
     boolean listed = RunResult.hasList(run);
+    TimeWindow window = question.getWindow();
+    boolean late = TimeWindows.takesLate(window);
     List<String> shrunk = RunResult.shrunk(run).stream().map(BankTally::getBank).toList();
     return new Run(
         Long.toString(question.getRun()),
@@ -216,9 +243,15 @@ public final class RunJson {
         question.getPerBank() == 0 ? null : question.getPerBank(),
         question.getNeighbors(),
         Neighborhood.of(question).before(),
-        TimeWindows.since(question.getWindow()),
-        TimeWindows.until(question.getWindow()),
+        TimeWindows.since(window),
+        TimeWindows.until(window),
+        late ? Spans.format(window.getLateMillis()) : null,
+        TimeWindows.lateSince(window),
+        late ? window.getAfter() : null,
+        Strings.emptyToNull(run.getStanding().getLateSkipped()),
         listed && question.hasWindow() ? RunResult.recordsInWindow(run) : null,
+        listed && late ? RunResult.lateRecords(run) : null,
+        listed && late ? RunResult.laterRecords(run) : null,
         question.getMethod(),
         question.getCold(),
         RunResult.seconds(run),
@@ -307,7 +340,9 @@ public final class RunJson {
         bank.getBytesReceived(),
         bank.getDisclosedRecords(),
         RunResult.newRecords(bank),
-        bank.getAwaitedMillis() / 1000.0);
+        bank.getAwaitedMillis() / 1000.0,
+        bank.hasLateness() ? bank.getLateness().getRecords() : null,
+        bank.hasLateness() ? bank.getLateness().getLaterRecords() : null);
   }
 
   private static Rung rung(RungCount rung) {

@@ -6,10 +6,38 @@ import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
-/** A run and, only if it is committed or provisional, its list. */
-public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
+/**
+ * A run and, only if it is committed or provisional, its list.
+ *
+ * @param late the places of the late records in it, from 0
+ */
+public record RunResult(RunRecord run, List<Entry> list, boolean textIds, Set<Integer> late) {
+  /** With the shared list. */
+  public RunResult(RunRecord run, List<Entry> list, boolean textIds) {
+    this(run, list, textIds, latePlaces(run));
+  }
+
+  /** In the shared list. */
+  public static Set<Integer> latePlaces(RunRecord run) {
+    return run.getTally().getBanksList().stream()
+        .flatMap(bank -> bank.getLateness().getPlacesList().stream())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Those of the {@link #recordsInWindow} that are late. */
+  public static long lateRecords(RunRecord run) {
+    return sum(run, bank -> bank.getLateness().getRecords());
+  }
+
+  /** Those that came too late for the window to take them in. */
+  public static long laterRecords(RunRecord run) {
+    return sum(run, bank -> bank.getLateness().getLaterRecords());
+  }
+
   public boolean committed() {
     return run.getStatus() == RunRecord.Status.COMMITTED;
   }

@@ -49,6 +49,26 @@ public final class SnapshotRules {
     }
   }
 
+  /** Refuses a question whose late records can't be told any more. Other questions pass. */
+  static void checkAfter(Question question, History history) {
+    long version = question.getWindow().getAfter();
+    if (version == 0) {
+      return;
+    }
+    SnapshotRecord after =
+        history
+            .snapshot(version)
+            .orElseThrow(() -> new Refusal("There is no snapshot " + version + "."));
+    if (question.getSnapshot() != 0 && question.getSnapshot() < version) {
+      throw new Refusal("after must not be a later snapshot than the run's.");
+    }
+    if (after.getState() != State.READY || !after.getReason().isEmpty()) {
+      throw new Refusal(
+          "Snapshot %d is %s, so nothing tells which records came after it."
+              .formatted(version, RunJson.word(RunJson.of(after).status())));
+    }
+  }
+
   public static String left(List<String> banks) {
     return banks.stream()
         .map(bank -> bank + " has left the consortium.")

@@ -2,6 +2,7 @@ package aloof.ledger;
 
 import aloof.model.Limits;
 import aloof.model.Refusal;
+import aloof.model.TimeWindows;
 import aloof.proto.LedgerSettings;
 import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
@@ -81,6 +82,11 @@ public final class StandingQuestions {
                 + question.getName()
                 + "' has none. Give it a window, or give neighbors-before as a date.");
       }
+      TimeWindows.checkLate(question.getLateMillis());
+      if (question.getLateMillis() > 0 && !rolls(question)) {
+        throw new Refusal(
+            "'" + question.getName() + "' has late, so it needs a window: days or last.");
+      }
       if (!NAME.matcher(question.getName()).matches()) {
         throw new Refusal(
             "A question's name has up to 32 small letters, digits and hyphens, begins with a letter, and is not 'latest'.");
@@ -107,7 +113,8 @@ public final class StandingQuestions {
 
   /** What a question keeps from night to night, and through a change of its name. */
   static StandingQuestion series(StandingQuestion question) {
-    StandingQuestion.Builder kept = question.toBuilder().clearName().clearPerBank();
+    StandingQuestion.Builder kept =
+        question.toBuilder().clearName().clearPerBank().clearLateMillis().clearLateSkipped();
     if (!rolls(question)) {
       return kept.clearNeighborsLagMillis().build();
     }
@@ -119,6 +126,13 @@ public final class StandingQuestions {
   /** The question with this window, and with its neighbors' time if that follows the window. */
   public static StandingQuestion in(StandingQuestion question, TimeWindow window) {
     StandingQuestion.Builder moved = question.toBuilder().setWindow(window);
+    // The window may be that of a like question, or of this one before it was changed.
+    if (rolls(question) && question.getLateMillis() < window.getLateMillis()) {
+      moved.getWindowBuilder().setLateMillis(question.getLateMillis());
+    }
+    if (rolls(question) && question.getLateMillis() == 0) {
+      moved.getWindowBuilder().clearAfter();
+    }
     if (question.hasNeighborsLagMillis() && window.hasSince()) {
       moved.setNeighborsBefore(window.getSince() - question.getNeighborsLagMillis());
     }
@@ -145,7 +159,7 @@ public final class StandingQuestions {
       moved =
           in(
               standing,
-              TimeWindow.newBuilder()
+              standing.getWindow().toBuilder()
                   .setSince(until - standing.getLastMillis())
                   .setUntil(until)
                   .build());

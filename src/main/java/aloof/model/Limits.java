@@ -1,6 +1,7 @@
 package aloof.model;
 
 import aloof.proto.Question;
+import java.time.Duration;
 
 /** The stated limits on a data set and a question. */
 public final class Limits {
@@ -8,6 +9,7 @@ public final class Limits {
   public static final int MAX_NEIGHBORS = 1000;
   public static final int USUAL_NEIGHBORS = 50;
   public static final int USUAL_PER_BANK = 100;
+  public static final Duration USUAL_LATE = Duration.ofDays(7);
   public static final int MAX_SCORES = 1000;
   public static final int MAX_TOP = 100_000;
   public static final int MAX_PER_BANK = 10_000;

@@ -23,7 +23,7 @@ public record Neighborhood(@Nullable Instant before, boolean apart) {
     long before = question.getNeighborsBefore();
     return question.hasNeighborsBefore()
         ? new Neighborhood(
-            Instant.ofEpochMilli(before), TimeWindows.first(question.getWindow()) >= before)
+            Instant.ofEpochMilli(before), TimeWindows.earliest(question.getWindow()) >= before)
         : ALL;
   }
 

@@ -2,7 +2,9 @@ package aloof.model;
 
 import aloof.proto.Question;
 import aloof.proto.TimeWindow;
+import com.google.common.math.LongMath;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A question's window of event times. Only records in it are listed. */
 public final class TimeWindows {
+  public static final String LATE_NEEDS =
+      "A list with late records needs late, since and after, such as since=2027-01-05,late=7d,after=12.";
+  private static final Duration MOST_LATE = Duration.ofDays(3650);
+
   private TimeWindows() {}
 
   /** Gives a question the window between two times as people write them. Either may be absent. */
@@ -59,9 +65,36 @@ public final class TimeWindows {
     if (first(window) >= end(window)) {
       throw new Refusal("since must be before until.");
     }
+    checkLate(window.getLateMillis());
+    if (window.getAfter() < 0) {
+      throw new Refusal("There is no snapshot " + window.getAfter() + ".");
+    }
+    if (takesLate(window) ? !window.hasSince() : window.getLateMillis() > 0) {
+      throw new Refusal(LATE_NEEDS);
+    }
   }
 
-  /** The rows of a piece that are in the window. */
+  public static void checkLate(long millis) {
+    if (millis < 0 || millis > MOST_LATE.toMillis()) {
+      throw new Refusal("late is at most 3,650 days.");
+    }
+  }
+
+  /** Whether it also holds the late records. */
+  public static boolean takesLate(TimeWindow window) {
+    return window.getAfter() != 0;
+  }
+
+  /** No record in the window has an earlier event time, not even a late one. */
+  public static long earliest(TimeWindow window) {
+    return LongMath.saturatedSubtract(first(window), window.getLateMillis());
+  }
+
+  public static @Nullable Instant lateSince(TimeWindow window) {
+    return takesLate(window) ? Instant.ofEpochMilli(earliest(window)) : null;
+  }
+
+  /** The rows of a piece that are in the window, but for late ones. */
   public static BitSet rows(TimeWindow window, Rows piece) {
     return piece.between(first(window), end(window));
   }
@@ -86,6 +119,10 @@ public final class TimeWindows {
   public static String words(TimeWindow window) {
     return (window.hasSince() ? "since " + since(window) : "")
         + (window.hasSince() && window.hasUntil() ? " and " : "")
-        + (window.hasUntil() ? "before " + until(window) : "");
+        + (window.hasUntil() ? "before " + until(window) : "")
+        + (takesLate(window)
+            ? ", or up to %s earlier if loaded after snapshot %d"
+                .formatted(Spans.format(window.getLateMillis()), window.getAfter())
+            : "");
   }
 }

@@ -507,6 +507,7 @@ class GatewayTest {
             .setCap(40)
             .setConfigured(true)
             .setNewDefaults(true)
+            .setLateDefaults(true)
             .setAgreed(
                 AgreedList.newBuilder()
                     .addQuestions(usual)

@@ -21,7 +21,7 @@ final class AllowedFields {
           "NightAccounts version open next_at granted",
           "NightAccount number night granted uses",
           "Use agreed night snapshot window neighbors_before",
-          "TimeWindow since until",
+          "TimeWindow since until after late_millis",
           "RunSpending run at account records new_records from_allowance points in_day in_account",
           "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark behind copy was_linked process followed_process",
           "SchemaMessage names scales text_ids",
@@ -30,9 +30,9 @@ final class AllowedFields {
           "PositionMark position stamp rule",
           "BankReport copy blank restarted vouched mark lacking safeguards",
           "Safeguards policy_change policy revoked_tokens",
-          "BankPolicy cap budget points scores member_runs agreed allowance trial configured configured_cap spare_night new_defaults fine_windows",
+          "BankPolicy cap budget points scores member_runs agreed allowance trial configured configured_cap spare_night new_defaults late_defaults fine_windows",
           "AgreedList questions",
-          "AgreedQuestion top neighbors window_hours classic per_bank neighbors_before_hours",
+          "AgreedQuestion top neighbors window_hours classic per_bank neighbors_before_hours late_hours",
           "BankReply bank attempt serial candidates verdicts hopeless lacks_points survey disclose measure"
               + " certify identify vouchers done keys begin advance answers",
           "RungCount name settled open seconds",
@@ -61,7 +61,8 @@ final class AllowedFields {
           "Distances counts squares uppers",
           "Vouchers handles needs sizes squares counts rings radii more",
           "CertifyReply certificate rungs",
-          "Certificate bank run snapshot digest records window records_in_window own_digest own_length own_cutoff",
+          "Certificate bank run snapshot digest records window records_in_window own_digest own_length own_cutoff lateness",
+          "Lateness records later_records places",
           // Candidates: the only values, and those sealed.
           "DiscloseReply tokens sealed features bounds squares neighbors groups fresh hints logged"
               + " orphaned_groups",

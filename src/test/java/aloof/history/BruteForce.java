@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The pooled list by its definition, from all pairs. It shares no code with the product. */
@@ -17,28 +18,38 @@ final class BruteForce {
     Point(String bank, String id, double[] values) {
       this(bank, id, values, NO_TIME);
     }
+
+    boolean isSince(Instant since) {
+      return time != NO_TIME && time >= since.toEpochMilli();
+    }
+
+    List<?> content() {
+      return List.of(bank, id, time, Arrays.stream(values).mapToObj(value -> value + 0.0).toList());
+    }
   }
 
   private BruteForce() {}
 
   /** All the records, in the list's order. */
   static List<Run.Outlier> rank(List<Point> points, int neighbors, Event.Setup setup) {
-    return rank(points, neighbors, null, null, setup);
+    return rank(points, neighbors, _ -> true, null, setup);
   }
 
-  /** The same from a time on, and with only the neighbors before another. Either may be null. */
+  /** The same of some, and with only the neighbors before a time, unless that is null. */
   static List<Run.Outlier> rank(
-      List<Point> all, int neighbors, Instant since, Instant before, Event.Setup setup) {
+      List<Point> all,
+      int neighbors,
+      Predicate<Point> listable,
+      Instant before,
+      Event.Setup setup) {
     List<Point> scaled =
         all.stream()
             .map(point -> new Point(point.bank, point.id, scale(point.values, setup), point.time))
             .toList();
     List<Point> points =
-        scaled.stream()
-            .filter(
-                point ->
-                    since == null
-                        || (point.time != Point.NO_TIME && point.time >= since.toEpochMilli()))
+        IntStream.range(0, all.size())
+            .filter(i -> listable.test(all.get(i)))
+            .mapToObj(scaled::get)
             .toList();
     double[][] others =
         scaled.stream()

@@ -392,7 +392,9 @@ class CheckerTest {
             null,
             null,
             null,
-            0));
+            0,
+            0,
+            null));
     reply(ask.key(), reply -> reply.getIdentifyBuilder().addIds(RecordId.of(1).bytes()));
     assertPasses();
     reply(ask.key(), reply -> reply.getIdentifyBuilder().addIds(RecordId.of(2).bytes()));
@@ -554,7 +556,9 @@ class CheckerTest {
         null,
         null,
         null,
-        0);
+        0,
+        0,
+        null);
   }
 
   private static Run incomplete(Event.Ask ask, List<Run.Outlier> list) {
@@ -583,7 +587,9 @@ class CheckerTest {
         List.of("b"),
         null,
         null,
-        0);
+        0,
+        0,
+        null);
   }
 
   private static List<Run.Outlier> outliers(String list) {

@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Compares every list that anyone was shown with brute force on the replayed banks. */
@@ -20,6 +23,8 @@ final class ListRules {
   private final Map<List<Run.Outlier>, String> digests = new HashMap<>();
   private final Map<String, List<Run.Outlier>> lists = new HashMap<>();
   private final Map<Run, List<Run.Outlier>> ranked = new HashMap<>();
+
+  private final Map<Long, List<BruteForce.Point>> pools = new HashMap<>();
 
   private ListRules(History history, Findings findings) {
     this.findings = findings;
@@ -77,6 +82,7 @@ final class ListRules {
           sizes.put(name, (long) points.size());
           pool.addAll(points);
         });
+    pools.put(snapshot.snapshot(), pool);
     Map<List<?>, List<Run.Outlier>> rankings = new HashMap<>();
     for (Run run : runs) {
       findings.require(
@@ -92,13 +98,34 @@ final class ListRules {
           sizes);
       List<Run.Outlier> ranking =
           rankings.computeIfAbsent(
-              Arrays.asList(run.neighbors(), run.since(), run.neighborsBefore()),
+              Arrays.asList(
+                  run.neighbors(),
+                  run.since(),
+                  run.neighborsBefore(),
+                  run.after(),
+                  run.lateSince()),
               _ ->
                   BruteForce.rank(
-                      pool, run.neighbors(), run.since(), run.neighborsBefore(), setup));
+                      pool, run.neighbors(), listable(run), run.neighborsBefore(), setup));
       ranked.put(run, ranking);
       checkList(run, ranking.subList(0, Math.min(run.top(), ranking.size())));
     }
+  }
+
+  /** The clients give as {@code after} only a snapshot that has a list. */
+  private Predicate<BruteForce.Point> listable(Run run) {
+    if (run.after() == 0) {
+      return point -> run.since() == null || point.isSince(run.since());
+    }
+    Set<List<?>> held =
+        pools.get(run.after()).stream().map(BruteForce.Point::content).collect(Collectors.toSet());
+    Predicate<BruteForce.Point> late =
+        point ->
+            point.isSince(run.lateSince())
+                && !point.isSince(run.since())
+                && !held.contains(point.content());
+    findings.count("late records ranked", pools.get(run.snapshot()).stream().filter(late).count());
+    return late.or(point -> point.isSince(run.since()));
   }
 
   private void checkList(Run run, List<Run.Outlier> pooled) {

@@ -10,12 +10,13 @@ import aloof.proto.StandingQuestion;
 import aloof.storage.load.BankClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 
 /**
- * Loads rows on both sides of a time, asks two questions about them together, and reads each bank's
- * own lists.
+ * Loads rows on both sides of a time, asks two questions about them together, one with late
+ * records, and reads each bank's own lists.
  */
 final class Lister implements Client {
   private static final Duration DEADLINE = Duration.ofSeconds(40);
@@ -24,6 +25,9 @@ final class Lister implements Client {
   private final Writes writes;
   private final BankClient client;
   private final Runner runner;
+
+  /** The snapshot of its last list, or 0. */
+  private long listed;
 
   Lister(Session session, Writes writes) {
     this.session = session;
@@ -47,6 +51,10 @@ final class Lister implements Client {
     var first = named("all", all).setPerBank(20 * random.nextInt(2));
     var second = named("recent", recent).setPerBank(5);
     second.getWindowBuilder().setSince(since);
+    if (listed != 0 && random.nextInt(4) > 0) {
+      second.getWindowBuilder().setAfter(listed).setLateMillis(1000L << random.nextInt(8));
+    }
+    listed = 0;
     if (random.nextInt(4) > 0) {
       (random.nextBoolean() ? first : second).setNeighborsBefore(since);
     }
@@ -61,7 +69,9 @@ final class Lister implements Client {
                     DEADLINE))
         .ifPresent(
             runs -> {
-              runner.await(all, runs.getFirst()).ifPresent(this::readOwnLists);
+              Optional<Run> full = runner.await(all, runs.getFirst());
+              listed = full.filter(Run::committed).map(Run::snapshot).orElse(0L);
+              full.ifPresent(this::readOwnLists);
               runner.await(recent, runs.getLast()).ifPresent(this::readOwnLists);
             });
   }

@@ -21,7 +21,9 @@ record Run(
     List<String> waitingFor,
     Instant since,
     Instant neighborsBefore,
-    int perBank) {
+    int perBank,
+    long after,
+    Instant lateSince) {
   record Bank(
       String bank, long records, long bytesSent, long bytesReceived, long disclosedRecords) {}
 

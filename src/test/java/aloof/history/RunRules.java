@@ -127,7 +127,8 @@ final class RunRules {
           case "refused" ->
               RefusalRules.lacksOlder(run)
                   || retired(run.snapshot(), at)
-                  || lost(run.snapshot(), ask.at());
+                  || lost(run.snapshot(), ask.at())
+                  || lost(run.after(), ask.at());
           default -> false;
         };
     findings.require(
@@ -158,11 +159,20 @@ final class RunRules {
     findings.count(failure.refused() ? "requests refused" : "attempts with unknown outcome", 1);
     findings.require(
         !failure.refused()
+            || namesRetiredAfter(failure)
             || (asks.containsKey(failure.key())
                 && retired(asks.get(failure.key()).snapshot(), failure.at())),
         PROGRESS,
         "a valid request was refused: %s",
         failure);
+  }
+
+  private boolean namesRetiredAfter(Event.Failure failure) {
+    return retirements.keySet().stream()
+        .anyMatch(
+            cut ->
+                retired(cut, failure.at())
+                    && failure.message().startsWith("Snapshot " + cut + " is retired, so"));
   }
 
   /** Whether the run blames the cap of a bank that had a low one during its life. */

@@ -128,11 +128,11 @@ final class Analyst {
         askTogether(question(sim.chance(0.3) ? old : 0), deadline);
       }
       switch (sim.random().nextInt(14)) {
-        case 0, 1, 2, 3 -> await(start(membership.perhapsWithout(question(0)), deadline));
-        case 4, 5 -> await(start(membership.perhapsWithout(question(old)), deadline));
+        case 0, 1, 2, 3 -> await(start(membership.perhapsWithout(perhapsLate(0)), deadline));
+        case 4, 5 -> await(start(membership.perhapsWithout(perhapsLate(old)), deadline));
         case 6 -> cancel(start(question(0), deadline));
         case 7 -> cut(deadline);
-        case 8 -> startAtABank(question(0), deadline);
+        case 8 -> startAtABank(perhapsLate(0), deadline);
         case 9 -> explain(old);
         case 10 -> keepSnapshotsBriefly();
         default -> retire(old);
@@ -185,12 +185,26 @@ final class Analyst {
     return question.build();
   }
 
+  /** Its {@code after} may be any earlier snapshot, also a retired one. */
+  private Question perhapsLate(long snapshot) {
+    var question = question(snapshot).toBuilder();
+    List<Long> earlier =
+        referee.snapshots().stream().filter(cut -> snapshot == 0 || cut <= snapshot).toList();
+    if (question.hasWindow() && !earlier.isEmpty() && extras.nextInt(4) > 0) {
+      question
+          .getWindowBuilder()
+          .setAfter(earlier.get(extras.nextInt(earlier.size())))
+          .setLateMillis(extras.nextLong(2 * Loader.SPAN_MILLIS));
+    }
+    return question.build();
+  }
+
   /** One question, and the same with another window, lists for the banks or neighbors. */
   private void askTogether(Question first, Duration deadline) {
     List<StandingQuestion> questions =
         List.of(
             StandingQuestions.whole(first).toBuilder().setName("first").build(),
-            StandingQuestions.whole(question(0)).toBuilder()
+            StandingQuestions.whole(perhapsLate(first.getSnapshot())).toBuilder()
                 .setName("second")
                 .setTop(first.getTop() + 1)
                 .setNeighbors(first.getNeighbors())

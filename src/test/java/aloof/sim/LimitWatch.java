@@ -26,8 +26,8 @@ import java.util.Set;
 /**
  * Holds what leaves one bank against its limits, through all its losses. It takes from the bank's
  * log only which account paid for a record. No trial lasts 12 hours, so the bank may open one
- * account, a spare one for the schedule, and one for each grant. {@link CapCount} checks the sum
- * without the bank's word.
+ * account, a spare one for the schedule, one for each grant, and one for each day that a test
+ * skips. {@link CapCount} checks the sum without the bank's word.
  */
 final class LimitWatch {
   static final int ALLOWANCE = 2000;
@@ -80,7 +80,7 @@ final class LimitWatch {
               .flatMap(gateway -> gateway.history().run(batch.getRun()).stream())
               .findFirst()
               .orElseThrow();
-      count.logged(run, isAgreed(run.getQuestion()), ids);
+      count.logged(run, isAgreed(run), ids);
     }
   }
 
@@ -115,7 +115,7 @@ final class LimitWatch {
         charge(batch.getAccount(), id);
         checkAccount(run, batch.getAccount());
       } else if (first) {
-        checkWithoutAccount(run.getQuestion(), id);
+        checkWithoutAccount(run, id);
       }
     }
     return all.size();
@@ -127,7 +127,8 @@ final class LimitWatch {
   }
 
   /** Another run may have paid for the record, and ended before it sent it. It still counts. */
-  private void checkWithoutAccount(Question question, RecordId id) {
+  private void checkWithoutAccount(RunRecord run, RecordId id) {
+    Question question = run.getQuestion();
     Collection<DisclosureBatch> batches = logged.column(id).values();
     Optional<DisclosureBatch> paid =
         batches.stream().filter(batch -> batch.getSource() == DisclosureBatch.Source.CAP).findAny();
@@ -135,7 +136,7 @@ final class LimitWatch {
     check(
         (batches.size() == 1 ? all.size() : withoutAccount) <= cap,
         "passed its cap without a night's account");
-    if (question.getMethod() != Question.Method.SCORE && (paid.isEmpty() || !isAgreed(question))) {
+    if (question.getMethod() != Question.Method.SCORE && (paid.isEmpty() || !isAgreed(run))) {
       check(++firstInOtherRuns <= ALLOWANCE, "passed its allowance");
     }
   }
@@ -143,14 +144,16 @@ final class LimitWatch {
   private void checkAccount(RunRecord run, long account) {
     Question question = run.getQuestion();
     check(
-        isAgreed(question) && (run.getNight() != 0 || site.grants > 0),
+        isAgreed(run) && (run.getNight() != 0 || site.grants > 0),
         "gave a night's cap to another run");
     var asked = new Asked(question.getSnapshot(), question.getWindow());
     var place =
         new Place(account, run.getScheduledNight() ? run.getNight() : 0, question.hasWindow());
     check(lists.computeIfAbsent(place, _ -> asked).equals(asked), "gave a question two lists");
     int accounts = byAccount.keySet().size();
-    check(accounts <= (scheduled ? 2 : 1) + site.grants, "opened too many accounts");
+    check(
+        accounts <= (scheduled ? 2 : 1) + site.grants + world.sim.jumped().toDays(),
+        "opened too many accounts");
     if (accounts > 1) {
       world.sim.mark("a second night had its own cap");
     }
@@ -160,17 +163,25 @@ final class LimitWatch {
     world.sim.check(holds, "%s %s", site.name, what);
   }
 
-  private static boolean isAgreed(Question question) {
+  private static boolean isAgreed(RunRecord run) {
+    Question question = run.getQuestion();
     TimeWindow window = question.getWindow();
+    // After a missed night, the schedule's window grows by what its late records reach back less.
+    long missed =
+        run.getScheduledNight() && window.getAfter() != 0
+            ? run.getStanding().getLateMillis() - window.getLateMillis()
+            : 0;
     return question.getMethod() == Question.Method.LADDER
         && question.getWithoutCount() == 0
         && question.getTop() <= 1000
         && question.getPerBank() <= (question.hasWindow() ? 100 : 0)
         && !question.hasNeighborsBefore()
+        && window.getLateMillis() <= Duration.ofDays(7).toMillis()
         && question.getNeighbors() == 50
         && (!question.hasWindow()
             || (window.hasSince()
                 && window.hasUntil()
-                && window.getUntil() - window.getSince() <= Duration.ofHours(25).toMillis()));
+                && window.getUntil() - window.getSince() - missed
+                    <= Duration.ofHours(25).toMillis()));
   }
 }

@@ -480,6 +480,10 @@ final class Loader {
     return attempt(PATIENCE, client -> client.loads(1).getFirst()).orElseThrow();
   }
 
+  void compactAll() {
+    sim.check(attempt(PATIENCE, Loader::endUndoAndCompact).isPresent(), "No compaction");
+  }
+
   static boolean endUndoAndCompact(BankClient client) {
     client.endUndo();
     return compact(client);

@@ -80,7 +80,10 @@ final class Membership {
 
   /** Admits a bank that is out, or removes one that is in. */
   void change() {
-    String bank = sim.pick(world.sites).name;
+    change(sim.pick(world.sites).name);
+  }
+
+  void change(String bank) {
     boolean leaves = members.contains(bank);
     if (held || steps % 2 == 1 || (leaves && members.size() == 1)) {
       return;
@@ -179,7 +182,12 @@ final class Membership {
   }
 
   boolean explainsReason(RunRecord run) {
-    return explains(run.getReason(), referee.beginnings.of(run), run.getQuestion().getSnapshot());
+    long after = run.getQuestion().getWindow().getAfter();
+    boolean aboutAfter = run.getReason().contains(" no longer has snapshot " + after + ":");
+    return explains(
+        run.getReason(),
+        referee.beginnings.of(run),
+        aboutAfter ? after : run.getQuestion().getSnapshot());
   }
 
   /**

@@ -9,6 +9,7 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankTally;
 import aloof.proto.DisclosureBatch;
+import aloof.proto.Lateness;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
@@ -31,9 +32,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Checks, after every event, all that any coordinator or gateway would show a reader. A list is
@@ -56,7 +59,7 @@ final class Referee {
   private final Map<Long, Schema> schemas = new HashMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
   private final Map<Long, Long> endedAt = new HashMap<>();
-  private final Map<Long, Long> snapshotOfRun = new HashMap<>();
+  private final SetMultimap<Long, Long> runsOfSnapshot = HashMultimap.create();
   private final Map<String, Long> runOfKey = new HashMap<>();
   private final Map<Scoring, List<Entry>> rankings = new HashMap<>();
 
@@ -201,6 +204,15 @@ final class Referee {
             "The own list of %s in run %d is missing or differs from brute force",
             site.name,
             question.getRun());
+        sim.check(
+            gateway.ownLists().find(run).isEmpty()
+                || gateway
+                    .ownLists()
+                    .latePlaces(run)
+                    .equals(latePlaces(question, site.name, expected)),
+            "The own list of %s in run %d marks other records as late",
+            site.name,
+            question.getRun());
         sim.mark(
             expected.size() < question.getPerBank()
                 ? "short own list checked"
@@ -269,7 +281,8 @@ final class Referee {
     RunResult result = new RunResult(run, shown.list(), shown.textIds());
     long id = run.getQuestion().getRun();
     beginnings.note(run);
-    snapshotOfRun.put(id, run.getQuestion().getSnapshot());
+    runsOfSnapshot.put(run.getQuestion().getSnapshot(), id);
+    runsOfSnapshot.put(run.getQuestion().getWindow().getAfter(), id);
     sim.check(
         runOfKey.computeIfAbsent(run.getKey(), _ -> id) == id, "%s began two runs", run.getKey());
     sim.check(result.hasList() || result.list().isEmpty(), "Run %d shows a partial list", id);
@@ -322,6 +335,7 @@ final class Referee {
         question.getRun(),
         RunResult.records(run),
         pool.size());
+    run.getTally().getBanksList().forEach(bank -> checkLateness(question, bank, list));
     sim.mark("list checked, " + question.getMethod());
     run.getTally().getProgress().getRungsList().stream()
         .filter(rung -> rung.getSettled() > 0)
@@ -356,11 +370,8 @@ final class Referee {
 
   /** Whether a run on the snapshot was under way at some time since then. */
   boolean usedSince(long snapshot, long nanos) {
-    return snapshotOfRun.entrySet().stream()
-        .anyMatch(
-            run ->
-                run.getValue() == snapshot
-                    && endedAt.getOrDefault(run.getKey(), Long.MAX_VALUE) >= nanos);
+    return runsOfSnapshot.get(snapshot).stream()
+        .anyMatch(run -> endedAt.getOrDefault(run, Long.MAX_VALUE) >= nanos);
   }
 
   /** Whether the snapshot has been seen ready. */
@@ -385,6 +396,7 @@ final class Referee {
     TimeWindow window = question.getWindow();
     long until = window.hasUntil() ? window.getUntil() : Batch.NO_TIME;
     Map<String, Map<RecordId, Change.Row>> rows = new HashMap<>();
+    var arrived = Maps.toMap(banks(question), bank -> arrivals(question, bank));
     positions
         .get(snapshot)
         .forEach(
@@ -393,9 +405,76 @@ final class Referee {
         .filter(
             entry -> {
               long time = rows.get(entry.bank()).get(entry.id()).time();
-              return time >= window.getSince() && time < until;
+              return time < window.getSince()
+                  ? time >= window.getSince() - window.getLateMillis()
+                      && arrived.get(entry.bank()).containsKey(entry.id())
+                  : time < until;
             })
         .toList();
+  }
+
+  /**
+   * A bank's records from before the window that its {@code after} lacked, or held with other
+   * values or another time.
+   */
+  private Map<RecordId, Change.Row> arrivals(Question question, String bank) {
+    long after = question.getWindow().getAfter();
+    if (after == 0 || !positions.get(after).containsKey(bank)) {
+      return Map.of();
+    }
+    long snapshot = question.getSnapshot();
+    Schema schema = schemaOf(snapshot);
+    Books own = books(world.site(bank));
+    Map<RecordId, Change.Row> held = own.rowsOf(after, positions.get(after).get(bank));
+    Function<Change.Row, List<?>> content =
+        row ->
+            List.of(
+                row.time(),
+                Arrays.stream(SchemaChanges.select(row.values(), world.plan.schema(), schema))
+                    .mapToObj(value -> value + 0.0)
+                    .toList());
+    return Map.copyOf(
+        Maps.filterValues(
+            own.rowsOf(snapshot, positions.get(snapshot).get(bank)),
+            row ->
+                row.time() < question.getWindow().getSince()
+                    && !(held.containsKey(row.id())
+                        && content.apply(held.get(row.id())).equals(content.apply(row)))));
+  }
+
+  private List<Integer> latePlaces(Question question, String bank, List<Entry> list) {
+    Set<RecordId> arrived = arrivals(question, bank).keySet();
+    return IntStream.range(0, list.size())
+        .filter(i -> list.get(i).bank().equals(bank) && arrived.contains(list.get(i).id()))
+        .boxed()
+        .toList();
+  }
+
+  private void checkLateness(Question question, BankTally bank, List<Entry> list) {
+    TimeWindow window = question.getWindow();
+    var arrived = arrivals(question, bank.getBank()).values();
+    long later =
+        arrived.stream()
+            .filter(row -> row.time() < window.getSince() - window.getLateMillis())
+            .count();
+    Lateness expected =
+        Lateness.newBuilder()
+            .setRecords(arrived.size() - later)
+            .setLaterRecords(later)
+            .addAllPlaces(latePlaces(question, bank.getBank(), list))
+            .build();
+    sim.check(
+        bank.getLateness().equals(expected),
+        "Run %d has %s, not %s",
+        question.getRun(),
+        bank,
+        expected);
+    if (expected.getPlacesCount() > 0) {
+      sim.mark("late record listed");
+    }
+    if (later > 0) {
+      sim.mark("later record counted");
+    }
   }
 
   Schema schemaOf(long snapshot) {

@@ -4,11 +4,16 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Which snapshots the operator may have retired, by name or by age, and what that excuses. */
 final class Retirements {
   /** A snapshot's age is the difference of two readings, and each clock may be wrong. */
   private static final Duration DOUBT = Duration.ofMillis(2L * Nemesis.MAX_SKEW_MILLIS);
+
+  private static final Pattern RETIRED_AFTER =
+      Pattern.compile("Snapshot (\\d+) is retired, so nothing tells which records came after it.");
 
   private final Simulation sim;
   private final Referee referee;
@@ -30,6 +35,11 @@ final class Retirements {
 
   /** Whether a refusal is about the request's own snapshot, and true of it. */
   boolean explain(String refusal, long asked, long snapshot) {
+    Matcher after = RETIRED_AFTER.matcher(refusal);
+    if (after.matches()) {
+      long version = Long.parseLong(after.group(1));
+      return named.contains(version) || mayBeTooOld(version);
+    }
     String subject = "Snapshot " + snapshot;
     if (refusal.equals(subject + " is still being cut or used by a run.")) {
       return named.contains(snapshot) && referee.usedSince(snapshot, asked);

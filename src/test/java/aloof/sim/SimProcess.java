@@ -177,7 +177,7 @@ public final class SimProcess implements Scheduler {
 
   @Override
   public Instant now() {
-    return EPOCH.plusNanos(sim.nanos()).plus(skew);
+    return sim.now().plus(skew);
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,7 @@ public final class Simulation {
   private final ArrayDeque<String> notes = new ArrayDeque<>();
   private final TreeMap<String, Long> marks = new TreeMap<>();
   private long nanos;
+  private Duration jumped = Duration.ZERO;
   private boolean bugsExpected;
   private long scheduled;
   private long fingerprint;
@@ -92,6 +94,20 @@ public final class Simulation {
   /** A time drawn evenly from a range of milliseconds. */
   public Duration millis(double from, double to) {
     return Duration.ofNanos((long) (1e6 * random.nextDouble(from, to)));
+  }
+
+  /** The true time. */
+  Instant now() {
+    return SimProcess.EPOCH.plusNanos(nanos).plus(jumped);
+  }
+
+  Duration jumped() {
+    return jumped;
+  }
+
+  /** Sets every wall clock forward, since simulating a whole day takes minutes. */
+  void jumpTo(Instant later) {
+    jumped = jumped.plus(Duration.between(now(), later));
   }
 
   public long nanos() {

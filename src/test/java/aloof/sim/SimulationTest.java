@@ -67,6 +67,8 @@ class SimulationTest {
             "group worn down by UNDO",
             "late load refused",
             "late load taken",
+            "late record listed",
+            "later record counted",
             "list with older neighbors checked",
             "load committed twice",
             "loader died",

@@ -1,7 +1,7 @@
 package aloof.cli.bench;
 
 import aloof.cli.common.ExitCodes;
-import aloof.cli.common.Span;
+import aloof.model.Spans;
 import aloof.synthetic.Generator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -247,7 +247,7 @@ final class Bench {
     NodeUsage before = nodes.usage();
     long start = System.nanoTime();
     ObjectNode run =
-        cluster.run(List.of(command, "--deadline", Span.format(settings.deadline().toMillis())));
+        cluster.run(List.of(command, "--deadline", Spans.format(settings.deadline().toMillis())));
     run.put("commandSeconds", secondsSince(start));
     Cost cost = costSince(before, run.path("seconds").asDouble(0));
     run.path("lists")

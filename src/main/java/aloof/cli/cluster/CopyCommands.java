@@ -4,6 +4,7 @@ import aloof.cli.common.ClusterOption;
 import aloof.cli.common.Span;
 import aloof.gateway.LoadConfirmer;
 import aloof.model.Refusal;
+import aloof.model.Spans;
 import aloof.rpc.CopyId;
 import aloof.server.setup.ClusterFolder;
 import aloof.server.setup.Copies;
@@ -92,7 +93,7 @@ final class CopyCommands {
     }
 
     private static String describe(Duration rule) {
-      return rule.isZero() ? "none" : Span.format(rule.toMillis());
+      return rule.isZero() ? "none" : Spans.format(rule.toMillis());
     }
 
     @Override

@@ -55,7 +55,7 @@ public final class PolicyCommands {
       try {
         Map<String, String> given = Splitter.on(',').withKeyValueSeparator('=').split(text);
         Preconditions.checkArgument(
-            Set.of("top", "neighbors", "window", "method", "per-bank", "neighbors-before")
+            Set.of("top", "neighbors", "window", "method", "per-bank", "neighbors-before", "late")
                 .containsAll(given.keySet()));
 
         return new Agreed(
@@ -64,12 +64,13 @@ public final class PolicyCommands {
             hours(given.get("window")),
             given.get("method"),
             given.containsKey("per-bank") ? Integer.valueOf(given.get("per-bank")) : null,
-            hours(given.get("neighbors-before")));
+            hours(given.get("neighbors-before")),
+            hours(given.get("late")));
       } catch (IllegalArgumentException _) {
         throw new TypeConversionException(
             "'"
                 + text
-                + "' is not a question such as top=5000,window=7d. Its settings are top, neighbors, method, per-bank, and a window and neighbors-before of whole hours");
+                + "' is not a question such as top=5000,window=7d. Its settings are top, neighbors, method, per-bank, and a window, late and neighbors-before of whole hours");
       }
     }
 

@@ -189,7 +189,8 @@ final class BacktestCommand implements Callable<Integer> {
     List<RunJson.Outlier> outliers = new ArrayList<>();
     for (Entry entry : list) {
       outliers.add(
-          new RunJson.Outlier(outliers.size() + 1, bank, own.format(entry.id()), entry.score()));
+          new RunJson.Outlier(
+              outliers.size() + 1, bank, own.format(entry.id()), entry.score(), null));
     }
 
     return new Report(

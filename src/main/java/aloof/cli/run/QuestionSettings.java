@@ -32,13 +32,20 @@ final class QuestionSettings {
               : Splitter.on(',').withKeyValueSeparator('=').split(parts.getLast());
       Preconditions.checkArgument(!settings.keySet().containsAll(List.of("last", "days")));
       settings.forEach((name, value) -> set(question, name, value));
+      if (settings.containsKey("after") && !settings.containsKey("late")) {
+        throw new Refusal(TimeWindows.LATE_NEEDS);
+      }
       Preconditions.checkArgument(
           !question.hasWindow() || !StandingQuestions.rolls(question.build()));
     } catch (IllegalArgumentException | TypeConversionException _) {
       throw new Refusal(
           "'"
               + text
-              + "' is not a question such as recent:last=24h,top=100. Its settings are top, neighbors, per-bank, neighbors-before, and for a window one of last, days, or since and until.");
+              + "' is not a question such as recent:last=24h,top=100. Its settings are top, neighbors, per-bank, neighbors-before, late with after, and for a window one of last, days, or since and until.");
+    }
+    if (question.hasWindow()) {
+      question.getWindowBuilder().setLateMillis(question.getLateMillis());
+      question.clearLateMillis();
     }
     return question.hasWindow()
         ? StandingQuestions.in(question.build(), question.getWindow())
@@ -54,6 +61,8 @@ final class QuestionSettings {
       case "days" -> question.setDays(Integer.parseInt(value));
       case "since" -> question.getWindowBuilder().setSince(TimeWindows.edge(value));
       case "until" -> question.getWindowBuilder().setUntil(TimeWindows.edge(value));
+      case "late" -> question.setLateMillis(Span.orZero(value).toMillis());
+      case "after" -> question.getWindowBuilder().setAfter(Long.parseLong(value));
       case "neighbors-before" -> {
         if (value.contains("-")) {
           question.setNeighborsBefore(TimeWindows.edge(value));

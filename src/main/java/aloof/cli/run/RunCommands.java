@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -200,6 +201,9 @@ public final class RunCommands {
                 "The schedule has no question '%s', so that is the top %,d of all records.",
                 Text.printable(text), written.getTop()));
       }
+      if (written.getLateMillis() > 0) {
+        throw new Refusal(TimeWindows.LATE_NEEDS + " Or name the schedule's question alone.");
+      }
       return StandingQuestions.rolls(written)
           ? StandingQuestions.in(written, Nightly.windowNow(written, schedule, now))
           : written;
@@ -272,7 +276,10 @@ public final class RunCommands {
           if (!waits || own.getRun().getStatus() != RunRecord.Status.RUNNING) {
             return RunPrinter.print(
                 new RunResult(
-                    own.getRun(), Stored.unpack(own.getList()), folder.schema().textIds()),
+                    own.getRun(),
+                    Stored.unpack(own.getList()),
+                    folder.schema().textIds(),
+                    Set.copyOf(own.getList().getLateList())),
                 json);
           }
           folder.scheduler().sleep(Duration.ofMillis(500));

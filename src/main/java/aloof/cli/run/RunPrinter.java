@@ -107,7 +107,7 @@ final class RunPrinter {
               Integer.toString(i + 1),
               entry.bank(),
               printable(result.id(entry)),
-              Double.toString(entry.score())));
+              Double.toString(entry.score()) + (result.late().contains(i) ? "  late" : "")));
     }
     if (lines < result.list().size()) {
       text.append(format("... and %,d more%n", result.list().size() - lines));
@@ -141,7 +141,7 @@ final class RunPrinter {
               String.join(", ", run.getAbsentList())));
     }
     if (question.hasWindow()) {
-      text.append(window(run)).append('\n');
+      text.append(window(run)).append('\n').append(lateness(run));
     }
     if (question.hasNeighborsBefore()) {
       text.append(
@@ -236,6 +236,20 @@ final class RunPrinter {
         + (records > 0
             ? format(", with %,d records.", records)
             : ". It holds no record. Records loaded without --time-column are in no window.");
+  }
+
+  private static String lateness(RunRecord run) {
+    String skipped = run.getStanding().getLateSkipped();
+    if (!skipped.isEmpty()) {
+      return format("Warning: it takes in no late records. %s%n", printable(skipped));
+    }
+    if (!RunResult.hasList(run) || !TimeWindows.takesLate(run.getQuestion().getWindow())) {
+      return "";
+    }
+    long later = RunResult.laterRecords(run);
+    return format("Late: %,d of those records.", RunResult.lateRecords(run))
+        + (later == 0 ? "" : format(" Another %,d came later still, and are left out.", later))
+        + '\n';
   }
 
   static String table(List<RunRecord> runs) {

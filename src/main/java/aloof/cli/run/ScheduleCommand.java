@@ -1,12 +1,12 @@
 package aloof.cli.run;
 
-import aloof.cli.common.Span;
 import aloof.cli.common.Text;
 import aloof.gateway.ConsortiumClient;
 import aloof.ledger.Ledger;
 import aloof.ledger.RunJson;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
+import aloof.model.Spans;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.Feeds;
@@ -44,7 +44,7 @@ final class ScheduleCommand extends OperatorCommand {
       names = "--question",
       paramLabel = "NAME[:SETTINGS]",
       description =
-          "One of several lists on each night's snapshot, such as full, recent:last=24h or yesterday:days=1,per-bank=100,neighbors-before=7d.")
+          "One of several lists on each night's snapshot, such as full, recent:last=24h or yesterday:days=1,late=7d,per-bank=100.")
   List<String> questions = new ArrayList<>();
 
   @Option(
@@ -135,9 +135,14 @@ final class ScheduleCommand extends OperatorCommand {
                 ? describe(StandingQuestions.of(schedule.getQuestion()))
                 : named.size() + (named.size() == 1 ? " question" : " questions"),
             RunJson.word(schedule.getQuestion().getMethod()),
-            Span.format(schedule.getDeadlineMillis()),
+            Spans.format(schedule.getDeadlineMillis()),
             Text.time(schedule.getNextAt())));
     named.forEach(question -> lines.add("  " + question.getName() + ": " + describe(question)));
+    overview
+        .getLateSkippedMap()
+        .forEach(
+            (name, why) ->
+                lines.add(Text.format("For now '%s' takes in no late records. %s", name, why)));
     if (schedule.getLagDays() > 0) {
       lines.add(Text.format("Its windows and feeds lag by %d days.", schedule.getLagDays()));
     }
@@ -161,20 +166,25 @@ final class ScheduleCommand extends OperatorCommand {
 
   private static String describe(StandingQuestion question) {
     return Text.format("top %d, %d neighbors", question.getTop(), question.getNeighbors())
-        + (question.hasLastMillis() ? ", of the last " + Span.format(question.getLastMillis()) : "")
+        + (question.hasLastMillis()
+            ? ", of the last " + Spans.format(question.getLastMillis())
+            : "")
         + (!question.hasDays()
             ? ""
             : question.getDays() == 1
                 ? ", of the day before"
                 : ", of the " + question.getDays() + " days before")
         + (question.getPerBank() == 0 ? "" : ", " + question.getPerBank() + " for each bank")
+        + (question.getLateMillis() == 0
+            ? ""
+            : ", with records up to " + Spans.format(question.getLateMillis()) + " late")
         + neighbors(question);
   }
 
   private static String neighbors(StandingQuestion question) {
     if (question.hasNeighborsLagMillis()) {
       return ", with neighbors from over "
-          + Span.format(question.getNeighborsLagMillis())
+          + Spans.format(question.getNeighborsLagMillis())
           + " earlier";
     }
     return question.hasNeighborsBefore()

@@ -5,6 +5,7 @@ import aloof.cli.common.Span;
 import aloof.cli.common.Text;
 import aloof.gateway.ConsortiumClient;
 import aloof.ledger.RunJson;
+import aloof.model.Spans;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerSettings;
 import aloof.proto.SnapshotRecord;
@@ -99,7 +100,7 @@ final class SnapshotCommands {
                   .change(ChangeSettings.newBuilder().setRetentionMillis(time.toMillis()).build())
                   .getSettings();
       System.out.println(
-          "Snapshots are kept for " + Span.format(settings.getRetentionMillis()) + ".");
+          "Snapshots are kept for " + Spans.format(settings.getRetentionMillis()) + ".");
       return 0;
     }
   }

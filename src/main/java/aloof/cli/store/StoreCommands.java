@@ -8,6 +8,7 @@ import aloof.gateway.ConfirmedLoads;
 import aloof.ingest.Receipt;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
+import aloof.model.Spans;
 import aloof.proto.BankHealth;
 import aloof.proto.LoadReceipt;
 import aloof.server.setup.ClusterFolder;
@@ -218,7 +219,7 @@ public final class StoreCommands {
           age.isZero()
               ? "Records don't expire by themselves."
               : "Each snapshot first expires records older than "
-                  + Span.format(age.toMillis())
+                  + Spans.format(age.toMillis())
                   + Text.format(
                       ", for good. That is %,d records now.",
                       client

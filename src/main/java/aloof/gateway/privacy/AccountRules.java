@@ -158,7 +158,7 @@ record AccountRules(NightAccounts state, Policy policy, boolean granted, long no
 
   private static Use use(RunRecord run, Agreed agreed) {
     return Use.newBuilder()
-        .setAgreed(agreed.withPerBank(0).toMessage())
+        .setAgreed(agreed.bare().toMessage())
         .setNight(run.getScheduledNight() ? run.getNight() : 0)
         .setSnapshot(run.getQuestion().getSnapshot())
         .setWindow(run.getQuestion().getWindow())

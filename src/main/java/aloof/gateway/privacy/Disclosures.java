@@ -40,7 +40,8 @@ import java.util.TreeMap;
 final class Disclosures {
   static final int FIRST_FORMAT = 1;
   private static final int ACCOUNTS_FORMAT = 5;
-  private static final int FORMAT = 5;
+  private static final int LATE_FORMAT = 6;
+  private static final int FORMAT = 6;
   private static final String NAME = "disclosures";
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final ByteString LOGGED = ByteString.copyFromUtf8("logged");
@@ -65,6 +66,9 @@ final class Disclosures {
 
   /** Whether a release without the spare night has written here. */
   private boolean upgraded;
+
+  /** The same for one without late records. */
+  private boolean beforeLate;
 
   /** Registers its state machine with the log. */
   Disclosures(ReplicatedLog log, GroupClock gateways, Scheduler scheduler) {
@@ -106,7 +110,7 @@ final class Disclosures {
 
   synchronized BankPolicy policy() {
     return changes.isEmpty()
-        ? BankPolicy.newBuilder().setNewDefaults(!upgraded).build()
+        ? BankPolicy.newBuilder().setNewDefaults(!upgraded).setLateDefaults(!beforeLate).build()
         : changes.getLast().getAfter();
   }
 
@@ -155,6 +159,7 @@ final class Disclosures {
 
   private synchronized ByteString apply(DisclosureCommand command) {
     upgraded |= command.getFormat() < ACCOUNTS_FORMAT;
+    beforeLate |= command.getFormat() < LATE_FORMAT;
     switch (command.getKindCase()) {
       case BATCH, CHECKED_CHARGE, RECOVERED -> {
         if (command.getVersion() == version()) {
@@ -308,16 +313,16 @@ final class Disclosures {
             .setGranted(granted)
             .setChecked(checked)
             .setUpgraded(upgraded)
+            .setBeforeLate(beforeLate)
             .addAllCharges(charges.values());
     archive.save(state);
     return state.build();
   }
 
   private synchronized void replace(DisclosureState state) {
-    upgraded =
-        state.getFormat() < ACCOUNTS_FORMAT
-            ? state.toBuilder().clearFormat().build().getSerializedSize() > 0
-            : state.getUpgraded();
+    boolean written = state.toBuilder().clearFormat().build().getSerializedSize() > 0;
+    upgraded = state.getFormat() < ACCOUNTS_FORMAT ? written : state.getUpgraded();
+    beforeLate = state.getFormat() < LATE_FORMAT ? written : state.getBeforeLate();
     archive.restore(state);
     clock.restore(state.getTime());
     accounts = state.getAccounts();

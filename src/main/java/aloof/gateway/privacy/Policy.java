@@ -288,8 +288,10 @@ public record Policy(
       for (Agreed question : Lists.transform(edit.getAgreeList(), Agreed::of)) {
         if (agreed.stream()
             .noneMatch(old -> old.isSameQuestion(question) && old.covers(question))) {
+          Agreed wider =
+              agreed.stream().filter(question::isSameQuestion).reduce(question, Agreed::keeping);
           agreed.removeIf(question::isSameQuestion);
-          agreed.add(question);
+          agreed.add(wider);
         }
       }
       after.setAgreed(Agreed.toMessage(List.copyOf(agreed)));

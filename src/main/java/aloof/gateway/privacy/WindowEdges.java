@@ -95,12 +95,16 @@ final class WindowEdges {
   }
 
   private List<Long> newEdges(RunRecord run) {
-    return edges(run).filter(at -> isUncut(at) && !edgesOf(run).contains(at)).toList();
+    return edges(run).distinct().filter(at -> isUncut(at) && !edgesOf(run).contains(at)).toList();
   }
 
   private static Stream<Long> edges(RunRecord run) {
     TimeWindow window = run.getQuestion().getWindow();
-    return Stream.of(window.getSince(), window.getUntil(), run.getQuestion().getNeighborsBefore());
+    return Stream.of(
+        window.getSince(),
+        window.getSince() - window.getLateMillis(),
+        window.getUntil(),
+        run.getQuestion().getNeighborsBefore());
   }
 
   private boolean isUncut(long at) {

@@ -1,6 +1,7 @@
 package aloof.solve.bank;
 
 import aloof.model.Entry;
+import aloof.model.TimeWindows;
 import aloof.proto.Certificate;
 import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
@@ -94,9 +95,14 @@ final class Certifier {
     if (question.hasWindow()) {
       certificate.setWindow(question.getWindow()).setRecordsInWindow(view.listable());
     }
+    var late = new LateMarks(view, question, list, own.entries());
+    if (TimeWindows.takesLate(question.getWindow())) {
+      certificate.setLateness(late.of(list));
+    }
     if (own.length() > 0) {
       certificate
-          .setOwnDigest(ownLists.keep(question.getRun(), own.entries()))
+          .setOwnDigest(
+              ownLists.keep(question.getRun(), own.entries(), late.placesIn(own.entries())))
           .setOwnLength(own.entries().size());
     }
     return certificate.build();

@@ -8,8 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Where a bank keeps its own lists, as the solver sees it. */
 public interface OwnLists {
-  /** Returns the digest for the certificate, once the list is durable. Safe to repeat. */
-  String keep(long run, List<Entry> list);
+  /**
+   * Returns the digest for the certificate, once the list is durable. Safe to repeat.
+   *
+   * @param late the places of its late records
+   */
+  String keep(long run, List<Entry> list, List<Integer> late);
 
   /** That of a run which has ended, unless the bank has lost it. */
   Optional<List<Entry>> of(long run);
@@ -19,7 +23,7 @@ public interface OwnLists {
     Map<Long, List<Entry>> lists = new ConcurrentHashMap<>();
     return new OwnLists() {
       @Override
-      public String keep(long run, List<Entry> list) {
+      public String keep(long run, List<Entry> list, List<Integer> late) {
         lists.put(run, list);
         return Entry.digest(list);
       }

@@ -5,8 +5,6 @@ import aloof.model.Neighborhood;
 import aloof.model.RecordId;
 import aloof.model.Rows;
 import aloof.model.Schema;
-import aloof.model.TimeWindows;
-import aloof.proto.Question;
 import aloof.proto.ShardFetch;
 import aloof.proto.ShardItems;
 import aloof.proto.ShardRequest;
@@ -24,27 +22,19 @@ import java.util.stream.IntStream;
 final class Fetcher {
   private Fetcher() {}
 
-  /** A piece's live rows that the question can list. */
-  static BitSet listable(Question question, LiveRows piece) {
-    BitSet rows = new BitSet();
-    if (question.hasWindow()) {
-      rows.or(TimeWindows.rows(question.getWindow(), piece.rows()));
-    } else {
-      rows.set(0, piece.rows().count());
-    }
-    rows.andNot(piece.dead());
-    return rows;
-  }
-
-  static ShardItems fetch(ShardRequest request, List<LiveRows> pieces, Schema schema) {
+  static ShardItems fetch(ShardRequest request, Listable shard, Schema schema) {
     ShardFetch fetch = request.getFetch();
+    if (fetch.getOnlyLate()) {
+      return shard.lateAmong(fetch.getIdsList());
+    }
+    List<LiveRows> pieces = shard.pieces;
     double[] scales =
         fetch.getUnscaled() ? Schema.numbered(schema.size(), false).scales() : schema.scales();
     List<Bounded> found = new ArrayList<>();
     for (LiveRows piece :
         fetch.getOnlyNeighbors() ? Neighborhood.of(request.getQuestion()).in(pieces) : pieces) {
       Rows rows = fetch.getUnscaled() ? piece.rows().given() : piece.rows();
-      BitSet listable = listable(request.getQuestion(), piece);
+      BitSet listable = shard.liveRows(piece);
       // Seeded by the piece, so that a stand-in draws the same rows.
       SplittableRandom random = new SplittableRandom(31 * fetch.getSeed() + rows.name().hashCode());
       IntStream byId = fetch.getIdsList().stream().mapToInt(id -> rows.find(new RecordId(id)));

@@ -17,4 +17,14 @@ public interface Holdings {
    * Unavailable}, and the caller must come here again.
    */
   List<LiveRows> read(long position, List<Integer> partitions, Schema schema);
+
+  /**
+   * The same with the values as given, and without the pieces that lack one of the features. So it
+   * also reads a position whose records don't fit the schema.
+   */
+  default List<LiveRows> readGiven(long position, List<Integer> partitions, Schema schema) {
+    return read(position, partitions, schema).stream()
+        .map(piece -> new LiveRows(piece.rows().given(), piece.dead()))
+        .toList();
+  }
 }

@@ -3,7 +3,6 @@ package aloof.solve.shard;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
 import aloof.index.store.Shard;
-import aloof.model.LiveRows;
 import aloof.model.Neighborhood;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -25,7 +24,6 @@ import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.region.Region;
 import aloof.timeline.Marks;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -122,7 +120,8 @@ final class NodeRun {
           () ->
               PlainScan.handle(
                   request,
-                  parts.holdings().read(request.getPosition(), request.getPartitionsList(), schema),
+                  new Listable(
+                      request, request.getPartitionsList(), parts.holdings(), schema, scheduler),
                   schema,
                   scheduler));
     }
@@ -189,12 +188,8 @@ final class NodeRun {
     long start = scheduler.nanos();
     long cpuBefore = scheduler.cpuNanos();
     Question question = request.getQuestion();
-    Map<Integer, List<LiveRows>> byPartition =
-        Maps.toMap(
-            partitions,
-            partition -> parts.holdings().read(request.getPosition(), List.of(partition), schema));
-    List<LiveRows> pieces = byPartition.values().stream().flatMap(List::stream).toList();
-    Shard shard = new Shard(partitions, request.getPosition(), pieces, schema);
+    var rows = new Listable(request, partitions, parts.holdings(), schema, scheduler);
+    Shard shard = new Shard(partitions, request.getPosition(), rows.pieces, schema);
     // Cold runs that were asked together share one new index.
     long run = question.getGroup() == 0 ? question.getRun() : question.getGroup();
     Index index =
@@ -204,9 +199,9 @@ final class NodeRun {
     return new ShardRun(
         question,
         schema,
-        pieces,
+        rows,
         index,
-        new ShardProofs(question, schema, byPartition, index, proofs(request), scheduler),
+        new ShardProofs(question, schema, rows.byPartition, index, proofs(request), scheduler),
         new ShardRun.Opening(scheduler.nanos() - start, scheduler.cpuNanos() - cpuBefore),
         planner,
         bytes -> heap.classic.accept(partitions, bytes),

@@ -23,19 +23,16 @@ final class PlainScan {
   private PlainScan() {}
 
   static ShardReply handle(
-      ShardRequest request, List<LiveRows> pieces, Schema schema, RunScheduler scheduler) {
+      ShardRequest request, Listable shard, Schema schema, RunScheduler scheduler) {
+    List<LiveRows> pieces = shard.pieces;
     List<LiveRows> neighbors = Neighborhood.of(request.getQuestion()).in(pieces);
     var reply =
         ShardReply.newBuilder()
             .setRecords(pieces.stream().mapToLong(LiveRows::count).sum())
             .setNeighborhood(neighbors.stream().mapToLong(LiveRows::count).sum())
-            .setListable(
-                pieces.stream()
-                    .mapToLong(
-                        piece -> Fetcher.listable(request.getQuestion(), piece).cardinality())
-                    .sum());
+            .setListable(shard.records());
     if (request.hasFetch()) {
-      return reply.setItems(Fetcher.fetch(request, pieces, schema)).build();
+      return reply.setItems(Fetcher.fetch(request, shard, schema)).build();
     }
     int k = request.getSearch().getKind().getNeighbors();
     List<Search.Query> queries = Codec.queries(request.getSearch());

@@ -5,15 +5,14 @@ import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
 import aloof.index.search.Selection;
-import aloof.model.LiveRows;
 import aloof.model.Neighborhood;
 import aloof.model.RecordId;
 import aloof.model.Schema;
-import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
 import aloof.proto.Adoption;
 import aloof.proto.Adoptions;
 import aloof.proto.Confirm;
+import aloof.proto.Invariant;
 import aloof.proto.NodeRelay;
 import aloof.proto.Question;
 import aloof.proto.RegionReport;
@@ -26,6 +25,7 @@ import aloof.proto.ShardRequest;
 import aloof.proto.ShardSearch;
 import aloof.solve.plan.Planner;
 import aloof.solve.proof.ShardProofs;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.RunScheduler;
@@ -49,7 +49,7 @@ public final class ShardRun {
 
   private final Question question;
   private final Schema schema;
-  private final List<LiveRows> pieces;
+  private final Listable rows;
   private final Index index;
 
   /** The part of it that is searched. */
@@ -79,7 +79,7 @@ public final class ShardRun {
   ShardRun(
       Question question,
       Schema schema,
-      List<LiveRows> pieces,
+      Listable rows,
       Index index,
       ShardProofs proofs,
       Opening opening,
@@ -89,15 +89,17 @@ public final class ShardRun {
       RunScheduler scheduler) {
     this.question = question;
     this.schema = schema;
-    this.pieces = pieces;
+    this.rows = rows;
     this.index = index;
     this.proofs = proofs;
     Neighborhood neighborhood = Neighborhood.of(question);
     neighbors = neighborhood.holdsAll() ? index : index.without(neighborhood::others, scheduler);
     Selection inWindow =
-        question.hasWindow()
-            ? Selection.of(index, piece -> TimeWindows.rows(question.getWindow(), piece))
-            : Selection.all(index);
+        question.hasWindow() ? Selection.of(index, rows::rows) : Selection.all(index);
+    // Late rows are known by their pieces, so the index must have the same ones.
+    BrokenInvariant.check(
+        !question.hasAfterPosition() || inWindow.records() == rows.records(),
+        Invariant.PARTITIONS_MISCOUNTED);
     listable = inWindow.against(neighbors);
     this.opening = opening;
     this.planner = planner;
@@ -152,7 +154,7 @@ public final class ShardRun {
                       proofs.recall(
                           request.getRecall(), listable, Codec.batchLimit(schema.size(), 0)));
           case FETCH ->
-              unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
+              unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, rows, schema)));
           case PREPARE -> ShardReply.newBuilder().setPrepared(true);
           case FORGET, LIFT, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
         };

@@ -19,10 +19,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeHoldings implements Holdings {
   /** Under a stream of loads, the newest position is prepared this often. */
   private static final Duration PREPARE_AT_LEAST_EVERY = Duration.ofSeconds(10);
+
+  /** A night with late records also reads the last night's snapshot, and others may lie between. */
+  private static final int PINS_KEPT = 4;
 
   /** A piece's dead rows, which include those with an event time before {@code expiredBefore}. */
   private record Known(LiveRows live, long expiredBefore) {}
@@ -69,6 +74,16 @@ public final class NodeHoldings implements Holdings {
 
   @Override
   public List<LiveRows> read(long position, List<Integer> partitions, Schema schema) {
+    return readPinned(position, partitions, new SchemaFit(schema)::view);
+  }
+
+  @Override
+  public List<LiveRows> readGiven(long position, List<Integer> partitions, Schema schema) {
+    return readPinned(position, partitions, new SchemaFit(schema)::given);
+  }
+
+  private List<LiveRows> readPinned(
+      long position, List<Integer> partitions, Function<List<Stored>, List<LiveRows>> fit) {
     partitions.forEach(partition -> lastReads.put(partition, scheduler.nanos()));
     return follower.withView(
         position,
@@ -79,7 +94,7 @@ public final class NodeHoldings implements Holdings {
           if (view.nextReadable(position) != position) {
             throw new Refusal("The snapshot at position " + position + " is unknown or retired.");
           }
-          return new SchemaFit(schema).view(read(view, position, partitions));
+          return fit.apply(read(view, position, partitions));
         });
   }
 
@@ -229,7 +244,7 @@ public final class NodeHoldings implements Holdings {
   }
 
   /**
-   * Keeps this answer, the two newest, and the best for the newest snapshot. A load may have been
+   * Keeps this answer, the two newest, and the best for the newest snapshots. A load may have been
    * prepared before this node hears of the snapshot that was cut just before it.
    */
   private synchronized void remember(
@@ -237,11 +252,17 @@ public final class NodeHoldings implements Holdings {
     follow(view);
     var kept = answers.computeIfAbsent(partition, _ -> new TreeMap<>());
     kept.put(position, answer);
-    List<SnapshotPin> pins = view.head().getPinsList();
-    Long forPin = pins.isEmpty() ? null : kept.floorKey(pins.getLast().getPosition());
+    List<Long> forPins =
+        view.head().getPinsList().reversed().stream()
+            .map(SnapshotPin::getPosition)
+            .distinct()
+            .limit(PINS_KEPT)
+            .map(kept::floorKey)
+            .filter(Objects::nonNull)
+            .toList();
     kept.descendingKeySet().stream()
         .skip(2)
-        .filter(old -> old != position && !old.equals(forPin))
+        .filter(old -> old != position && !forPins.contains(old))
         .toList()
         .forEach(kept::remove);
   }

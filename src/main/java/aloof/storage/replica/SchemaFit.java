@@ -59,13 +59,23 @@ public final class SchemaFit {
     return misfits(pieces).equals(Misfits.getDefaultInstance());
   }
 
-  private LiveRows view(Stored stored) {
+  /** Those that have all the features, before any transform. */
+  List<LiveRows> given(List<Stored> pieces) {
+    return pieces.stream()
+        .filter(stored -> mapping(stored).whole)
+        .map(stored -> new LiveRows(given(stored), stored.live.dead()))
+        .toList();
+  }
+
+  private Rows given(Stored stored) {
     Mapping mapping = mapping(stored);
-    Rows given =
-        mapping.same
-            ? stored.live.rows()
-            : new FeatureView(stored.piece, mapping.width, mapping.places);
-    Rows viewed = transformer.view(given);
+    return mapping.same
+        ? stored.live.rows()
+        : new FeatureView(stored.piece, mapping.width, mapping.places);
+  }
+
+  private LiveRows view(Stored stored) {
+    Rows viewed = transformer.view(given(stored));
     return viewed.equals(stored.live.rows())
         ? stored.live
         : new LiveRows(viewed, stored.live.dead());

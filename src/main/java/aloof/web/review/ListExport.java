@@ -34,6 +34,9 @@ final class ListExport {
       columns.add(new Column<>("bank_rank", Row::bankRank));
     }
     columns.add(new Column<>("time", Row::time));
+    if (review.run().after() != null) {
+      columns.add(new Column<>("late", Row::late));
+    }
     review.attributes().forEach(name -> addNamed(columns, "attribute_", name, Row::attributes));
     review.features().forEach(name -> addNamed(columns, "feature_", name, Row::values));
     return Csv.export(call, name(review.run()) + nameEnd, columns, review.rows(), review);

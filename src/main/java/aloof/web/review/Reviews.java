@@ -2,6 +2,7 @@ package aloof.web.review;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.Coverage;
+import aloof.ledger.RunResult;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
 import aloof.model.Limits;
@@ -30,7 +31,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +57,8 @@ public final class Reviews {
       List<Line> lines,
       List<Line> sharedLines,
       double cutoff,
-      Ranks ranks) {
+      Ranks ranks,
+      Set<Entry> late) {
     long snapshot() {
       return run.getQuestion().getSnapshot();
     }
@@ -170,7 +174,13 @@ public final class Reviews {
             : lines(run, joined(list, own), joined(before, ownBefore)),
         shared,
         list.isEmpty() ? 0 : list.getLast().score(),
-        Ranks.of(list, before, own, ownBefore));
+        Ranks.of(list, before, own, ownBefore),
+        Stream.concat(
+                RunResult.latePlaces(run).stream().map(list::get),
+                gateway.ownLists().latePlaces(run).stream()
+                    .filter(place -> place < own.size())
+                    .map(own::get))
+            .collect(Collectors.toUnmodifiableSet()));
   }
 
   /** An absent bank's records were not looked at, so they have not dropped. */
@@ -335,6 +345,7 @@ public final class Reviews {
         entry.bank(),
         gateway.idAtHome(entry),
         Double.isNaN(entry.score()) ? null : entry.score(),
+        list.late().contains(entry) ? true : null,
         line.change(),
         list.ranks().pooledBefore(line.previousRank()),
         own(entry) ? list.ranks().inBankBefore().get(entry.id()) : null,

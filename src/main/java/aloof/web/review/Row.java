@@ -30,6 +30,8 @@ record Row(
     String id,
     @JsonPropertyDescription("The pooled score. A dropped record has its earlier one.")
         @Nullable Double score,
+    @JsonPropertyDescription("Present if it was loaded late, and is from before the window.")
+        @Nullable Boolean late,
     @Nullable Change change,
     @Nullable Integer previousRank,
     @Nullable Integer previousBankRank,
@@ -94,6 +96,7 @@ record Row(
         bank,
         id,
         score,
+        late,
         change,
         previousRank,
         previousBankRank,

@@ -17,6 +17,7 @@ import aloof.web.http.Reply;
 import aloof.web.http.Route;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /** Results in the contract's form. A list is encoded once, however many people read it. */
 public final class ResultApi {
@@ -52,7 +53,11 @@ public final class ResultApi {
             .orElseThrow(() -> Problem.notFound(gateway.ownLists().whyMissing(run)));
     recorder.viewed(call.account(), call.address(), RunFinder.id(run));
     return RunJson.of(
-        new RunResult(runs.withAbsent(run), gateway.atHome(list), gateway.schema().textIds()));
+        new RunResult(
+            runs.withAbsent(run),
+            gateway.atHome(list),
+            gateway.schema().textIds(),
+            Set.copyOf(gateway.ownLists().latePlaces(run))));
   }
 
   private Reply result(Call call, RunRecord run) {

@@ -14,6 +14,7 @@ import aloof.ledger.StandingQuestions;
 import aloof.ledger.TimelineJson;
 import aloof.model.Limits;
 import aloof.model.Refusal;
+import aloof.model.Spans;
 import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
 import aloof.proto.LeaderReply;
@@ -54,6 +55,11 @@ public record RunApi(Gateway gateway, RunFinder runs) {
       @JsonPropertyDescription("List only records with an event time before this. ISO 8601.")
           @Nullable String until,
       @JsonPropertyDescription(
+              "Also list late records from up to so long before since, such as 7d.")
+          @Nullable String late,
+      @JsonPropertyDescription("With late: the snapshot that lacked them, or held them otherwise.")
+          @Nullable Long after,
+      @JsonPropertyDescription(
               "Also give each bank the first so many of its own records. 1 to 10,000.")
           @Nullable Integer perBank,
       @JsonPropertyDescription(
@@ -71,11 +77,13 @@ public record RunApi(Gateway gateway, RunFinder runs) {
       @Nullable Integer neighbors,
       @Nullable String since,
       @Nullable String until,
+      @Nullable String late,
+      @Nullable Long after,
       @Nullable Integer perBank,
       @Nullable String neighborsBefore) {
 
     boolean isBare() {
-      return Stream.of(top, neighbors, since, until, perBank, neighborsBefore)
+      return Stream.of(top, neighbors, since, until, late, after, perBank, neighborsBefore)
           .allMatch(Objects::isNull);
     }
 
@@ -87,6 +95,11 @@ public record RunApi(Gateway gateway, RunFinder runs) {
               .setPerBank(perBank == null ? 0 : Limits.perBank(perBank));
       if (neighborsBefore != null) {
         question.setNeighborsBefore(TimeWindows.edge(neighborsBefore));
+      }
+      if (late != null && after != null && after != 0) {
+        question.getWindowBuilder().setLateMillis(Spans.orZero(late).toMillis()).setAfter(after);
+      } else if (late != null || after != null) {
+        throw new Refusal(TimeWindows.LATE_NEEDS);
       }
       Limits.check(TimeWindows.set(question, since, until).build());
       return question;
@@ -179,6 +192,8 @@ public record RunApi(Gateway gateway, RunFinder runs) {
             request.neighbors(),
             request.since(),
             request.until(),
+            request.late(),
+            request.after(),
             request.perBank(),
             request.neighborsBefore());
     List<NamedQuestion> named = requireNonNullElse(request.questions(), List.of());

@@ -193,8 +193,8 @@ class PolicyTest {
     bank.restart();
     List<Agreed> usual =
         List.of(
-            new Agreed(1000, 50, null, "ladder", null, null),
-            new Agreed(1000, 50, 25, "ladder", 100, null));
+            new Agreed(1000, 50, null, "ladder", null, null, null),
+            new Agreed(1000, 50, 25, "ladder", 100, null, 168));
     assertEquals(
         new Policy.Change(
             bank.now(),
@@ -387,7 +387,7 @@ class PolicyTest {
     var late =
         PolicyEdit.newBuilder()
             .setKey(-1)
-            .addAgree(new Agreed(5000, 50, null, null, null, null).toMessage())
+            .addAgree(new Agreed(5000, 50, null, null, null, null, null).toMessage())
             .setSeen(bank.privacy.revision());
     assertThrows(Refusal.class, () -> bank.set("{'withdraw': [{'top': 5000, 'neighbors': 50}]}"));
     assertThrows(Conflict.class, () -> bank.privacy.edit(late.build(), "ann"));

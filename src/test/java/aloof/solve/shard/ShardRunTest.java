@@ -67,7 +67,8 @@ class ShardRunTest {
     return new ShardRun(
         question,
         schema,
-        pieces,
+        new Listable(
+            ShardRequest.getDefaultInstance(), List.of(0), (_, _, _) -> pieces, schema, scheduler),
         index,
         new ShardProofs(
             question, schema, Map.of(0, pieces), index, ProofStore.inMemory(scheduler), scheduler),
