@@ -6,6 +6,7 @@ import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.storage.load.EncodingRehearsal;
+import aloof.storage.piece.SlabPool;
 import aloof.synthetic.GeneratedFiles;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
@@ -24,6 +25,9 @@ public final class LoadRehearsal {
   private static final int ROWS = 40_000;
   private static final int ROUNDS = 25;
 
+  /** About the values of one machine's ordinary day. */
+  private static final int DAY_BYTES = 56 << 20;
+
   private static final ReadOptions TIMED =
       new ReadOptions.Given(null, null, "time", null, null, null, null, false, Declared.NOTHING)
           .parse();
@@ -39,6 +43,11 @@ public final class LoadRehearsal {
         Path file = GeneratedFiles.write(rows, true, folder, "rows", _ -> {});
         for (int round = 0; round < ROUNDS && !due.getAsBoolean(); round++) {
           read(InputFiles.of(List.of(file), _ -> {}));
+        }
+        if (!due.getAsBoolean()) {
+          SlabPool.setAside(DAY_BYTES);
+          // That moves them to the old generation, and the load begins with an empty young one.
+          System.gc();
         }
       } finally {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -124,6 +124,7 @@ public final class Loader {
   private final Listener listener;
   private final boolean completesDay;
   private final Consumer<List<String>> confirmOrder;
+  private boolean awaited;
 
   /** For a cluster whose schema never changes. */
   public Loader(BankClient bank, LoadKeys keys, Listener listener) {
@@ -145,6 +146,11 @@ public final class Loader {
     this.bank = bank;
     this.keys = keys;
     this.listener = listener;
+  }
+
+  /** See {@link Load#awaitedByLists}. */
+  public void awaitedByLists() {
+    awaited = true;
   }
 
   public Receipt files(InputFiles input, LoadOptions options) {
@@ -635,6 +641,9 @@ public final class Loader {
     try (LoadKeys.Key key = keys.take(fingerprint);
         Load load = open(key, delete, schema)) {
       load.spoolIn(folder);
+      if (awaited) {
+        load.awaitedByLists();
+      }
       if (key.isNew()) {
         load.expectNothingStored();
       } else if (load.resumed()) {

@@ -99,10 +99,10 @@ final class Profile {
       }
       sum += value - origin;
       squared += (value - origin) * (value - origin);
-      if (value != 0) {
-        nonzero++;
-        exponent += Math.getExponent(value);
-      }
+      // 1 or 0, without a branch that a column of flags would mispredict.
+      int counts = (int) (-(Double.doubleToRawLongBits(value) & Long.MAX_VALUE) >>> 63);
+      nonzero += counts;
+      exponent += counts * (long) Math.getExponent(value);
     }
     int present = count - empty;
     if (present > 0) {

@@ -16,7 +16,7 @@ final class Messages {
 
   /**
    * Its fields of bytes point into the array, which saves a copy and half of the garbage. Any that
-   * is kept keeps the whole array, so this is not for calls: a piece's digest would keep the piece.
+   * is kept keeps the whole array, as a piece's digest would keep the piece.
    */
   static <M extends Message> M parseInPlace(M kind, byte[] bytes) {
     CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();

@@ -18,7 +18,8 @@ public record Method<Q extends Message, R extends Message>(
   private static final int USUALLY_AT_ONCE = 256;
 
   /** How a process shares itself among the calls. The methods that set each part explain it. */
-  public record Handling<Q>(int atOnce, boolean mayNest, ToIntFunction<Q> lane, boolean raft) {}
+  public record Handling<Q>(
+      int atOnce, boolean mayNest, ToIntFunction<Q> lane, boolean raft, boolean inPlace) {}
 
   public Method(String name, Q request, R reply, Set<Role> callers, Set<Role> ownOnly) {
     this(
@@ -27,7 +28,7 @@ public record Method<Q extends Message, R extends Message>(
         reply,
         callers,
         ownOnly,
-        new Handling<>(USUALLY_AT_ONCE, true, _ -> 0, false));
+        new Handling<>(USUALLY_AT_ONCE, true, _ -> 0, false, false));
   }
 
   public Method(String name, Q request, R reply, Set<Role> callers) {
@@ -39,7 +40,8 @@ public record Method<Q extends Message, R extends Message>(
    * as long as their callers do. So no handler may wait for a call in its own lane, on any machine.
    */
   public Method<Q, R> atOnce(int handlers) {
-    return with(new Handling<>(handlers, false, handling.lane(), handling.raft()));
+    return with(
+        new Handling<>(handlers, false, handling.lane(), handling.raft(), handling.inPlace()));
   }
 
   /**
@@ -47,12 +49,26 @@ public record Method<Q extends Message, R extends Message>(
    * calls in another lane, as long as the lanes form no circle.
    */
   public Method<Q, R> inLanes(ToIntFunction<Q> lane) {
-    return with(new Handling<>(handling.atOnce(), handling.mayNest(), lane, handling.raft()));
+    return with(
+        new Handling<>(
+            handling.atOnce(), handling.mayNest(), lane, handling.raft(), handling.inPlace()));
   }
 
   /** It travels on Raft's own connections and thread. */
   public Method<Q, R> forRaft() {
-    return with(new Handling<>(handling.atOnce(), handling.mayNest(), handling.lane(), true));
+    return with(
+        new Handling<>(
+            handling.atOnce(), handling.mayNest(), handling.lane(), true, handling.inPlace()));
+  }
+
+  /**
+   * Its request's fields of bytes point into the message, which saves a copy and half of the
+   * garbage. The handler must copy any small one that it keeps, or that keeps the whole message.
+   */
+  public Method<Q, R> inPlace() {
+    return with(
+        new Handling<>(
+            handling.atOnce(), handling.mayNest(), handling.lane(), handling.raft(), true));
   }
 
   private Method<Q, R> with(Handling<Q> changed) {

@@ -210,7 +210,11 @@ public final class TlsEndpoint implements Endpoint, Suspendable, AutoCloseable {
             method,
             Stream.generate(() -> new Lane(method.handling())).limit(Method.MOST_LANES).toList(),
             (peer, request) ->
-                handler.apply(passGuard(peer, method), Messages.parse(method.request(), request))));
+                handler.apply(
+                    passGuard(peer, method),
+                    method.handling().inPlace()
+                        ? Messages.parseInPlace(method.request(), request)
+                        : Messages.parse(method.request(), request))));
   }
 
   /** Accepts streams. The acceptor gets each new link and returns the receiver of its messages. */

@@ -238,13 +238,17 @@ abstract class LoadCommand implements Runnable {
               : sql != null
                   ? LoadKeys.random()
                   : LoadKeys.keptIn(folder.dir().resolve(LOADS), bank, progress);
-      return work.apply(
+      var loader =
           new Loader(
               client,
               keys,
               progress,
               completes != null,
-              names -> confirmation.confirmer(folder, bank).confirmOrder(names)));
+              names -> confirmation.confirmer(folder, bank).confirmOrder(names));
+      if (waitFor != null || completes != null) {
+        loader.awaitedByLists();
+      }
+      return work.apply(loader);
     }
   }
 }

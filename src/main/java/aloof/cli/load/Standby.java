@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record Standby(ClusterFolder folder, String bank, Path marker) {
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration MARKER_POLL = Duration.ofMillis(10);
   private static final Duration PING_TIMEOUT = Duration.ofMinutes(1);
 
   /** The code that sends a load runs once for each TLS record, and is compiled after 2,000 uses. */
@@ -42,7 +43,7 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
     whenReady.run();
     System.err.println("Waiting for " + marker + ".");
     while (!isDue()) {
-      folder.scheduler().sleep(POLL);
+      folder.scheduler().sleep(MARKER_POLL);
     }
     // A node on this core would otherwise go on with its chores until the files have been read.
     var _ = peers.thenAccept(machines -> machines.forEach(to -> announce(network, to)));

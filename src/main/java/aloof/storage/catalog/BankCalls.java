@@ -150,7 +150,8 @@ public final class BankCalls {
   public static final Method<PutRequest, PutReply> PUT =
       method("Put", PutRequest.getDefaultInstance(), PutReply.getDefaultInstance(), andBackup(ALL))
           .inLanes(put -> (put.getRelaysCount() > 0 ? 2 : 0) + (put.getLease() == 0 ? 1 : 0))
-          .atOnce(PUTS_AT_ONCE);
+          .atOnce(PUTS_AT_ONCE)
+          .inPlace();
 
   public static final Method<PieceRefs, HeldPieces> HELD =
       method(
@@ -174,10 +175,11 @@ public final class BankCalls {
           .atOnce(FILES_AT_ONCE);
   public static final Method<SliceCheckRequest, LoadCheckReply> CHECK_SLICES =
       method(
-          "CheckSlices",
-          SliceCheckRequest.getDefaultInstance(),
-          LoadCheckReply.getDefaultInstance(),
-          NODES);
+              "CheckSlices",
+              SliceCheckRequest.getDefaultInstance(),
+              LoadCheckReply.getDefaultInstance(),
+              NODES)
+          .inPlace();
   public static final Method<JudgeRequest, JudgeReply> JUDGE =
       method("Judge", JudgeRequest.getDefaultInstance(), JudgeReply.getDefaultInstance(), STAFF);
   public static final Method<UndoRequest, UndoReply> UNDO =

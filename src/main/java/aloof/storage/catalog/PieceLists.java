@@ -4,6 +4,7 @@ import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.PieceRefs;
 import aloof.storage.piece.PieceBuilder;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,20 @@ public final class PieceLists {
   public static long roomBytes(List<PieceFile> files) {
     boolean bundles = files.stream().allMatch(file -> file.getRef().getBundle());
     return unpackedBytes(files) / (bundles ? 4 : 1);
+  }
+
+  /** The same, but sharing no memory with the message that brought it. */
+  public static PieceRef detached(PieceRef ref) {
+    return ref.toBuilder()
+        .setDigest(ByteString.copyFrom(ref.getDigest().asReadOnlyByteBuffer()))
+        .setSpans(ByteString.copyFrom(ref.getSpans().asReadOnlyByteBuffer()))
+        .setErased(ByteString.copyFrom(ref.getErased().asReadOnlyByteBuffer()))
+        .build();
+  }
+
+  /** The same for a file's entry. Its bytes stay where they are. */
+  public static PieceFile detached(PieceFile file) {
+    return file.toBuilder().setRef(detached(file.getRef())).build();
   }
 
   /** The memory that the files take at their receiver. */

@@ -25,7 +25,9 @@ public final class EncodingRehearsal {
           magnitudes.add(batch);
         });
     List<PieceFile> pieces =
-        router.drain().stream().map(draft -> draft.rows().encode(draft.partition(), 0, 0)).toList();
-    var _ = Packing.pack(Bundle.pack(pieces, 0)).toByteString();
+        router.drain().stream()
+            .map(draft -> Packing.pack(draft.rows().encode(draft.partition(), 0, 0)))
+            .toList();
+    var _ = Bundle.pack(pieces, 0).toByteString();
   }
 }

@@ -108,6 +108,7 @@ public final class Load implements AutoCloseable {
   private long renewedNanos;
   private long revision;
   private boolean ended;
+  private boolean awaited;
 
   /**
    * Its rows or its etag were refused, which says nothing against another request under its key.
@@ -206,6 +207,11 @@ public final class Load implements AutoCloseable {
    */
   public void expectNothingStored() {
     uploader.expectNothingStored();
+  }
+
+  /** Says that lists wait for this load. If it is a day's, its third copies follow them. */
+  public void awaitedByLists() {
+    awaited = true;
   }
 
   /** Names the folder for rows that have to wait on disk, in place of the temporary one. */
@@ -508,6 +514,9 @@ public final class Load implements AutoCloseable {
     if (local) {
       uploader.preferLocal();
     }
+    if (local && awaited) {
+      uploader.putOffThirdCopies();
+    }
     // So that a request or a bundle concerns few machines.
     Placement placement = target.get().placement();
     rest.sort(
@@ -588,10 +597,11 @@ public final class Load implements AutoCloseable {
     for (RowRouter.Draft draft : drafts) {
       PieceFile file = draft.rows().encode(draft.partition(), uploader.ticket(), begun.getSalt());
       ByteString digest = oldRepeat ? FirstFormat.digest(file) : draft.rows().contentDigest();
-      encoded.add(file);
+      // At once, while it is in the processor's cache.
+      encoded.add(Packing.pack(file));
       contents.add(file.getRef().toBuilder().setDigest(digest).build());
     }
-    return new Encoded(contents, bundling.apply(encoded).stream().map(Packing::pack).toList());
+    return new Encoded(contents, bundling.apply(encoded));
   }
 
   private static List<PieceRef> refs(List<PieceFile> files) {

@@ -18,11 +18,15 @@ public final class Stragglers {
    */
   private static final Duration STAND_IN_TIME = Duration.ofMillis(1500);
 
+  /** Longer than a machine takes to give up a silent one that it passes pieces on to. */
+  private static final Duration LONE_TIME = Duration.ofSeconds(7);
+
   private final Scheduler scheduler;
   private final Set<String> asked = new HashSet<>();
   private final Multiset<String> owing = HashMultiset.create();
   private final Set<String> late = new HashSet<>();
   private long firstAskedAt;
+  private long movedAt;
   private long tailAt;
   private boolean inTail;
 
@@ -39,12 +43,14 @@ public final class Stragglers {
     if (asked.isEmpty()) {
       firstAskedAt = scheduler.nanos();
     }
+    movedAt = owing.isEmpty() ? scheduler.nanos() : movedAt;
     asked.add(machine);
     owing.add(machine);
     noteTail();
   }
 
   synchronized void answered(String machine) {
+    movedAt = scheduler.nanos();
     owing.remove(machine);
     noteTail();
   }
@@ -64,5 +70,13 @@ public final class Stragglers {
       late.addAll(owing);
     }
     return late.contains(machine);
+  }
+
+  /** The same, but a machine that has none to be compared with is late once it is stuck. */
+  synchronized boolean isLateOrStuck(String machine) {
+    if (asked.size() == 1 && scheduler.nanos() - movedAt > LONE_TIME.toNanos()) {
+      late.addAll(owing);
+    }
+    return isLate(machine);
   }
 }

@@ -19,6 +19,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,12 @@ public final class Uploader {
   }
 
   /** What goes to one machine in a round, and which of that it passes on to whom. */
-  private record Delivery(List<Upload> uploads, SortedMap<String, List<Integer>> relays) {}
+  private record Delivery(List<Upload> uploads, SortedMap<Relay, List<Integer>> relays) {}
+
+  private record Relay(String machine, boolean spare) {
+    static final Comparator<Relay> ORDER =
+        Comparator.comparing(Relay::machine).thenComparing(Relay::spare);
+  }
 
   private final long ticket;
   private final BankCaller peers;
@@ -76,6 +82,7 @@ public final class Uploader {
   private final Stragglers stragglers;
   private volatile boolean quick;
   private volatile boolean prefersLocal;
+  private volatile boolean putsOffThird;
   private volatile boolean resumed;
   private volatile boolean frees;
 
@@ -116,6 +123,14 @@ public final class Uploader {
   /** From now on, a holder on this host passes the pieces on, which spares them one network hop. */
   void preferLocal() {
     prefersLocal = true;
+  }
+
+  /**
+   * From now on, a hurried piece goes to two of its holders while all are well. The third fetches
+   * it after the night, which spares each machine a third of its bytes until then.
+   */
+  void putOffThirdCopies() {
+    putsOffThird = true;
   }
 
   void expectNothingStored() {
@@ -211,15 +226,18 @@ public final class Uploader {
     for (Upload upload : uploads) {
       List<String> targets = targets(upload, now, failed);
       if (!targets.isEmpty()) {
-        String entry = entry(targets, now);
+        boolean sparing = hurried && putsOffThird && areAllHolders(targets, upload, now);
+        String entry = entry(targets, sparing ? 2 : targets.size(), now);
+        String spare = sparing ? spare(targets, entry, now) : "";
         targets.remove(entry);
         Delivery delivery =
-            plan.computeIfAbsent(entry, _ -> new Delivery(new ArrayList<>(), new TreeMap<>()));
+            plan.computeIfAbsent(
+                entry, _ -> new Delivery(new ArrayList<>(), new TreeMap<>(Relay.ORDER)));
         targets.forEach(
             next ->
                 delivery
                     .relays()
-                    .computeIfAbsent(next, _ -> new ArrayList<>())
+                    .computeIfAbsent(new Relay(next, next.equals(spare)), _ -> new ArrayList<>())
                     .add(delivery.uploads().size()));
         delivery.uploads().add(upload);
       }
@@ -234,16 +252,16 @@ public final class Uploader {
         (name, delivery) -> {
           PutReply reply = await(name, now, Objects.requireNonNull(replies.get(name)), hurried);
           settle(name, reply.getOutcome(), delivery.uploads(), now, failed);
-          List<String> relays = List.copyOf(delivery.relays().keySet());
+          List<Relay> relays = List.copyOf(delivery.relays().keySet());
           for (int i = 0; i < reply.getStoreMicrosCount(); i++) {
             if (reply.getStoreMicros(i) > 0) {
-              chooser.note(i == 0 ? name : relays.get(i - 1), reply.getStoreMicros(i));
+              chooser.note(i == 0 ? name : relays.get(i - 1).machine(), reply.getStoreMicros(i));
             }
           }
           for (int i = 0; i < reply.getRelayedCount(); i++) {
             List<Integer> files = delivery.relays().getOrDefault(relays.get(i), List.of());
             settle(
-                relays.get(i),
+                relays.get(i).machine(),
                 reply.getRelayed(i),
                 Lists.transform(files, delivery.uploads()::get),
                 now,
@@ -253,11 +271,26 @@ public final class Uploader {
     return !plan.isEmpty();
   }
 
-  private String entry(List<String> targets, Target now) {
+  private static boolean areAllHolders(List<String> targets, Upload upload, Target now) {
+    return targets.size() > now.leastCopies()
+        && targets.equals(
+            Lists.transform(now.placement().holders(upload.partition()), BankMachine::getName));
+  }
+
+  /** The first holder is never spared, since it checks the load and searches it. Or nobody. */
+  private static String spare(List<String> holders, String entry, Target now) {
+    String spare = holders.get(entry.equals(holders.get(2)) ? 1 : 2);
+    List<String> rest = holders.stream().filter(name -> !name.equals(spare)).toList();
+    return now.placement().domains(rest) >= now.leastCopies() ? spare : "";
+  }
+
+  /** One on this host, or else one of the first so many. */
+  private String entry(List<String> targets, int first, Target now) {
     List<String> local =
         targets.stream().filter(name -> prefersLocal && peers.isLocal(now.address(name))).toList();
     return chooser.choose(
-        local.isEmpty() ? targets : local, name -> peers.isMember(now.address(name)));
+        local.isEmpty() ? targets.subList(0, first) : local,
+        name -> peers.isMember(now.address(name)));
   }
 
   /**
@@ -267,7 +300,7 @@ public final class Uploader {
   private PutReply await(
       String machine, Target now, CompletableFuture<PutReply> reply, boolean hurried) {
     while (hurried && !scheduler.await(reply, STRAGGLER_POLL)) {
-      if (stragglers.isLate(machine)) {
+      if (stragglers.isLateOrStuck(machine)) {
         CompletableFuture<?> ping = peers.ping(now.address(machine));
         scheduler.await(CompletableFuture.anyOf(ping, reply), BankCalls.TRANSFER_TIMEOUT);
         if (!reply.isDone() && ping.state() == Future.State.SUCCESS) {
@@ -283,7 +316,12 @@ public final class Uploader {
     delivery.uploads().forEach(upload -> put.addFiles(upload.file()));
     delivery
         .relays()
-        .forEach((name, files) -> put.addRelaysBuilder().setMachine(name).addAllFiles(files));
+        .forEach(
+            (relay, files) ->
+                put.addRelaysBuilder()
+                    .setMachine(relay.machine())
+                    .setSpare(relay.spare())
+                    .addAllFiles(files));
     try {
       return peers.put(now.address(machine), put, () -> false);
     } catch (Unavailable _) {

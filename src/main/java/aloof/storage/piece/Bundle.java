@@ -40,6 +40,7 @@ public final class Bundle {
 
   /**
    * Packs pieces of one ticket and of different partitions, to be kept with partition {@code home}.
+   * If they are in {@link Packing}'s form, so is the bundle.
    */
   public static PieceFile pack(List<PieceFile> pieces, int home) {
     ByteBuffer table =
@@ -56,16 +57,21 @@ public final class Bundle {
     ByteString head = ByteString.copyFrom(table.array());
     ByteString bytes =
         head.concat(ByteString.copyFrom(Lists.transform(pieces, PieceFile::getBytes)));
+    int size = head.size() + pieces.stream().mapToInt(piece -> piece.getRef().getBytes()).sum();
     var ref =
         PieceRef.newBuilder()
             .setPartition(home)
             .setTicket(pieces.getFirst().getRef().getTicket())
             .setDigest(digest(head))
             .setRows(pieces.stream().mapToInt(piece -> piece.getRef().getRows()).sum())
-            .setBytes(bytes.size())
+            .setBytes(size)
             .setBundle(true)
             .setSpans(ByteString.copyFrom(spans.toByteArray()));
-    return PieceFile.newBuilder().setRef(ref).setBytes(bytes).build();
+    return PieceFile.newBuilder()
+        .setRef(ref)
+        .setBytes(bytes)
+        .setUnpackedBytes(pieces.getFirst().getUnpackedBytes() > 0 ? size : 0)
+        .build();
   }
 
   /** Whether the bundle has a slice of this partition. */

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -28,6 +29,9 @@ import java.util.concurrent.Semaphore;
 public final class FileDisk implements Disk {
   /** Smaller files go on the heap, which spares mappings. */
   private static final int MAP_FROM_BYTES = 32 << 10;
+
+  /** The kernel takes the page cache in runs as long as a write, and long ones cost it less. */
+  private static final int WRITE_BYTES = 256 << 10;
 
   private final Path folder;
   private final FileStore volume;
@@ -65,7 +69,11 @@ public final class FileDisk implements Disk {
   @Override
   public void write(String name, ByteString bytes) throws IOException {
     try (var out = new FileOutputStream(folder.resolve(name).toFile())) {
-      bytes.newInput().transferTo(out);
+      InputStream in = bytes.newInput();
+      byte[] step = new byte[Math.clamp(bytes.size(), 1, WRITE_BYTES)];
+      for (int count; (count = in.readNBytes(step, 0, step.length)) > 0; ) {
+        out.write(step, 0, count);
+      }
     }
   }
 

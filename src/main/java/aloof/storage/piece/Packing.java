@@ -3,6 +3,7 @@ package aloof.storage.piece;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.rpc.Network;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.BufferUnderflowException;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,26 @@ import org.jspecify.annotations.Nullable;
 public final class Packing {
   private static final int ROWS = 256;
 
+  /** Working arrays, which are larger than a large bank's slice and so are handed on. */
+  private record Scratch(int columns, int[] words, long[] longs, ColumnBits bits) {
+    private static final AtomicReference<@Nullable Scratch> SPARE = new AtomicReference<>();
+
+    static Scratch take(int columns) {
+      Scratch spare = SPARE.getAndSet(null);
+      return spare != null && spare.columns == columns
+          ? spare
+          : new Scratch(
+              columns, new int[ROWS * columns], new long[ROWS], new ColumnBits(ROWS, columns));
+    }
+
+    void giveBack() {
+      SPARE.set(this);
+    }
+  }
+
   private final PieceShape shape;
   private final ByteBuffer file;
+  private final Scratch scratch;
   private final int[] words;
   private final long[] longs;
   private final ColumnBits bits;
@@ -37,26 +57,14 @@ public final class Packing {
   /** The last key and the last time. */
   private final long[] previous;
 
-  /**
-   * @param last whose arrays it takes over if they fit. They are larger than a large bank's slice
-   */
-  private Packing(PieceShape shape, ByteBuffer file, @Nullable Packing last) {
+  private Packing(PieceShape shape, ByteBuffer file) {
     this.shape = shape;
     this.file = file;
     stride = shape.stride() / 4;
-    int rows = Math.min(ROWS, shape.rows());
-    int columns = shape.rowBytes() / 4 + 4;
-    if (last != null
-        && last.longs.length >= rows
-        && last.words.length == last.longs.length * columns) {
-      words = last.words;
-      longs = last.longs;
-      bits = last.bits;
-    } else {
-      words = new int[rows * columns];
-      longs = new long[rows];
-      bits = new ColumnBits(rows, columns);
-    }
+    scratch = Scratch.take(shape.rowBytes() / 4 + 4);
+    words = scratch.words;
+    longs = scratch.longs;
+    bits = scratch.bits;
     previous = new long[] {file.getLong(PieceShape.MIN_KEY), file.getLong(PieceShape.MIN_TIME)};
   }
 
@@ -70,15 +78,13 @@ public final class Packing {
     if (file.getRef().getBundle()) {
       out.add(ByteString.copyFrom(in, Bundle.tableBytes(in)));
     }
-    Packing last = null;
     while (in.hasRemaining()) {
       ByteBuffer piece = littleEndian(in);
       PieceShape shape = PieceShape.unchecked(piece);
       if (shape.isFirstFormat()) {
         return file;
       }
-      last = new Packing(shape, piece, last);
-      last.packInto(out);
+      new Packing(shape, piece).packInto(out);
       in.position(in.position() + shape.size());
     }
     return file.toBuilder().setBytes(ByteString.copyFrom(out)).setUnpackedBytes(in.limit()).build();
@@ -89,29 +95,48 @@ public final class Packing {
     if (file.getUnpackedBytes() == 0) {
       return file;
     }
-    ByteBuffer in = littleEndian(file.getBytes().asReadOnlyByteBuffer());
     ByteString out = ByteString.EMPTY;
-    int size = Math.min(file.getUnpackedBytes(), Network.MAX_MESSAGE_BYTES);
+    for (byte[] part : parts(file)) {
+      out = out.concat(UnsafeByteOperations.unsafeWrap(part));
+    }
+    return file.toBuilder().setBytes(out).clearUnpackedBytes().build();
+  }
+
+  /** Those of a piece, packed or not, in an array that nobody else has. */
+  static byte[] ownBytes(PieceFile piece) {
+    if (piece.getUnpackedBytes() == 0) {
+      return piece.getBytes().toByteArray();
+    }
+    List<byte[]> parts = parts(piece);
+    return parts.size() == 1 ? parts.getFirst() : Bytes.concat(parts.toArray(byte[][]::new));
+  }
+
+  /** A packed bundle's table, and each piece unpacked. */
+  private static List<byte[]> parts(PieceFile file) {
+    ByteBuffer in = littleEndian(file.getBytes().asReadOnlyByteBuffer());
+    List<byte[]> parts = new ArrayList<>();
+    int room = Math.min(file.getUnpackedBytes(), Network.MAX_MESSAGE_BYTES);
     try {
       if (file.getRef().getBundle()) {
-        out = ByteString.copyFrom(in, Bundle.tableBytes(in));
+        parts.add(ByteString.copyFrom(in, Bundle.tableBytes(in)).toByteArray());
+        room -= parts.getLast().length;
       }
-      for (Packing last = null; in.hasRemaining(); ) {
+      while (in.hasRemaining()) {
         PieceShape shape = PieceShape.unchecked(littleEndian(in));
-        if (shape.isFirstFormat() || !shape.fits(size - out.size())) {
+        if (shape.isFirstFormat() || !shape.fits(room)) {
           throw new IllegalArgumentException();
         }
         byte[] bytes = new byte[shape.size()];
         in.get(bytes, 0, shape.values());
-        last = new Packing(shape, littleEndian(ByteBuffer.wrap(bytes)), last);
-        last.unpackRows(in, bytes);
+        new Packing(shape, littleEndian(ByteBuffer.wrap(bytes))).unpackRows(in, bytes);
         in.get(bytes, shape.textEnds(), bytes.length - shape.textEnds());
-        out = out.concat(UnsafeByteOperations.unsafeWrap(bytes));
+        parts.add(bytes);
+        room -= bytes.length;
       }
     } catch (IndexOutOfBoundsException | BufferUnderflowException | IllegalArgumentException e) {
       throw new Damage(PieceName.of(file.getRef()), "it can't be unpacked");
     }
-    return file.toBuilder().setBytes(out).clearUnpackedBytes().build();
+    return parts;
   }
 
   /** Cuts a sound, packed bundle into its slices, which stay packed and share its memory. */
@@ -157,6 +182,7 @@ public final class Packing {
       out.add(UnsafeByteOperations.unsafeWrap(chunk.array()));
     }
     out.add(ByteString.copyFrom(from(shape.textEnds()), shape.size() - shape.textEnds()));
+    scratch.giveBack();
   }
 
   private void unpackRows(ByteBuffer in, byte[] bytes) {
@@ -179,6 +205,7 @@ public final class Packing {
         throw new IllegalArgumentException();
       }
     }
+    scratch.giveBack();
   }
 
   /**

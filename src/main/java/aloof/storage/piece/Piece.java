@@ -84,10 +84,10 @@ public final class Piece implements Rows {
     return open(new PieceBytes(name, MemorySegment.ofBuffer(file.asReadOnlyByteBuffer()), _ -> {}));
   }
 
-  /** A piece that is verified, and kept on the heap. */
+  /** A piece that is verified, and kept on the heap. It may come packed. */
   public static Piece of(PieceFile file) {
     // A copy, since the bytes may be part of a much larger message.
-    var bytes = MemorySegment.ofArray(file.getBytes().toByteArray());
+    var bytes = MemorySegment.ofArray(Packing.ownBytes(file));
     Piece piece = open(new PieceBytes(PieceName.of(file.getRef()), bytes, _ -> {}));
     piece.verify();
     return piece;

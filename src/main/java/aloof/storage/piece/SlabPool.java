@@ -4,6 +4,8 @@ import aloof.model.Schema;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The arrays in which builders of one schema gather values. A large load's rows wait long enough to
@@ -12,6 +14,9 @@ import java.util.List;
  */
 public final class SlabPool {
   private static final int SLAB_VALUES = 4096;
+
+  /** What {@link #setAside} has made, for whichever pool needs it. */
+  private static final Queue<float[]> SET_ASIDE = new ConcurrentLinkedQueue<>();
 
   final int slabRows;
   private final int slabValues;
@@ -23,9 +28,20 @@ public final class SlabPool {
     slabValues = slabRows * schema.size();
   }
 
+  /**
+   * For a loader that waits. Its load then needs no fresh pages for so many bytes of values, and no
+   * collection copies them.
+   */
+  public static void setAside(int bytes) {
+    for (int made = 0; made < bytes; made += Float.BYTES * SLAB_VALUES) {
+      SET_ASIDE.add(new float[SLAB_VALUES]);
+    }
+  }
+
   /** With any contents. */
   synchronized float[] takeNarrow() {
-    return narrow.isEmpty() ? new float[slabValues] : narrow.pop();
+    float[] used = narrow.isEmpty() ? SET_ASIDE.poll() : narrow.pop();
+    return used == null ? new float[slabValues] : used;
   }
 
   /** With any contents. */

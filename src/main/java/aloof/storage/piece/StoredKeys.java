@@ -16,7 +16,7 @@ public final class StoredKeys {
   private static final int FEWEST_KEYS = 32;
 
   /** Of more, so many pass the filter that it would not spare the pass. */
-  private static final int MOST_KEYS = 16 << 10;
+  private static final int MOST_KEYS = 64 << 10;
 
   /** By name, the rows that each piece lacked when it was added. */
   private final Map<String, ErasedRows> added = new HashMap<>();

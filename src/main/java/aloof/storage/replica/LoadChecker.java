@@ -21,6 +21,7 @@ import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.StoredKeys;
 import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,8 +45,8 @@ public final class LoadChecker {
   /** With more than this to fetch first, another holder answers sooner. */
   private static final long MAX_QUICK_FETCH_BYTES = 32 << 20;
 
-  /** In a smaller bank, each machine's load is too large for a filter to help. */
-  private static final int FILTERING_MACHINES = 6;
+  /** A smaller bank is for trials, and gets its filters when a load needs them. */
+  private static final int FILTERING_MACHINES = 3;
 
   private final Schema schema;
   private final CatalogCache follower;
@@ -150,7 +151,9 @@ public final class LoadChecker {
             BankCalls.CHECK_SLICES,
             (partitions, _) ->
                 SliceCheckRequest.newBuilder()
-                    .addAllSlices(Maps.filterKeys(byPartition, partitions::contains).values())
+                    .addAllSlices(
+                        Lists.transform(
+                            partitions, p -> Objects.requireNonNull(byPartition.get(p))))
                     .setMinPosition(request.getMinPosition())
                     .setHistory(request.getHistory())
                     .setPatient(request.getPatient())
@@ -252,6 +255,10 @@ public final class LoadChecker {
         LoadCheckReply.newBuilder()
             .setEarliestMillis(
                 fresh.stream().mapToLong(Piece::earliest).reduce(Rows.NO_TIME, Math::min));
+    if (all.size() == 1) {
+      // As for most of a large bank's slices. No piece of a load has an id twice.
+      return counts.build();
+    }
     Map<Integer, BitSet> hit = new HashMap<>();
     Map<Integer, BitSet> deleted = new HashMap<>();
     IdJoin.run(

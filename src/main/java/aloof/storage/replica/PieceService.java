@@ -24,11 +24,15 @@ import aloof.task.Scheduler;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's answers to those who store pieces on it or fetch them from it. */
 public final class PieceService {
@@ -112,28 +116,45 @@ public final class PieceService {
   }
 
   private PutReply storeAndRelay(PutRequest request, long start) {
-    List<Copy> copies = new ArrayList<>();
-    for (PutRequest.Relay relay : request.getRelaysList()) {
-      var sent = scheduler.fork("relay", () -> relay(relay, request));
-      copies.add(copy(relay.getMachine(), relay.getFilesList(), request, sent));
-    }
-    boolean quick = request.getQuick() && copies.size() > 1;
+    List<PutRequest.Relay> relays = request.getRelaysList();
+    Map<PutRequest.Relay, Copy> begun = new LinkedHashMap<>();
+    relays.stream().filter(to -> !to.getSpare()).forEach(to -> begun.put(to, begin(to, request)));
+    boolean quick = request.getQuick() && relays.size() > 1;
     var stored =
         quick
             ? scheduler.fork("store", () -> store(request, start))
             : CompletableFuture.completedFuture(store(request, start));
     int files = request.getFilesCount();
-    copies.addFirst(copy(self, IntStream.range(0, files).boxed().toList(), request, stored));
-    boolean trails = quick && trailing.awaitEnough(copies, files, request.getSerializedSize());
-    List<PutReply> answers =
-        copies.stream()
-            .map(copy -> trails && !copy.reply().isDone() ? PENDING : scheduler.join(copy.reply()))
-            .toList();
-    var reply = PutReply.newBuilder().setOutcome(answers.getFirst().getOutcome());
-    answers.stream().skip(1).forEach(answer -> reply.addRelayed(answer.getOutcome()));
-    answers.forEach(
-        answer -> reply.addStoreMicros(Iterables.getFirst(answer.getStoreMicrosList(), 0)));
+    Copy own = copy(self, IntStream.range(0, files).boxed().toList(), request, stored);
+    Supplier<List<Copy>> copies =
+        () -> Stream.concat(Stream.of(own), begun.values().stream()).toList();
+    if (begun.size() < relays.size() && !trailing.areAllInTime(copies.get())) {
+      relays.forEach(relay -> begun.computeIfAbsent(relay, to -> begin(to, request)));
+    }
+    boolean trails =
+        quick && trailing.awaitEnough(copies.get(), files, request.getSerializedSize());
+    PutReply.Builder reply = answer(own, trails).toBuilder();
+    if (reply.getStoreMicrosCount() == 0) {
+      reply.addStoreMicros(0);
+    }
+    for (PutRequest.Relay relay : relays) {
+      PutReply answer = answer(begun.get(relay), trails);
+      reply
+          .addRelayed(answer.getOutcome())
+          .addStoreMicros(Iterables.getFirst(answer.getStoreMicrosList(), 0));
+    }
     return reply.build();
+  }
+
+  private PutReply answer(@Nullable Copy copy, boolean trails) {
+    return copy == null || (trails && !copy.reply().isDone())
+        ? PENDING
+        : scheduler.join(copy.reply());
+  }
+
+  private Copy begin(PutRequest.Relay relay, PutRequest request) {
+    var sent = scheduler.fork("relay", () -> relay(relay, request));
+    return copy(relay.getMachine(), relay.getFilesList(), request, sent);
   }
 
   private Copy copy(
@@ -180,7 +201,7 @@ public final class PieceService {
   }
 
   private PutOutcome store(List<PieceFile> sent, boolean frees) {
-    List<PieceFile> files = sent.stream().map(Packing::unpack).toList();
+    List<PieceFile> files = sent.stream().map(PieceLists::detached).map(Packing::unpack).toList();
     try {
       try {
         store.put(files, frees);

@@ -15,6 +15,7 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.LongConsumer;
 
@@ -24,6 +25,7 @@ public final class Repairer {
   private static final long SCRUB_LEAST_BYTES = 4096;
   private static final Duration SCRUB_LEAST_SLEEP = Duration.ofMillis(100);
   private static final Duration SCRUB_POLL = Duration.ofSeconds(3);
+  private static final Duration THIRD_COPY_DELAY = Duration.ofMinutes(2);
   private static final Duration SCRUB_DELAY = Duration.ofMinutes(15);
 
   /** A silent run is given up early, since damage stays hidden meanwhile. */
@@ -35,8 +37,10 @@ public final class Repairer {
   private final PieceFetcher fetcher;
   private final Throttle pace;
   private final Deadline scrubs;
+  private final ThirdCopies thirds;
   private final Scheduler scheduler;
   private final Memo<NodeReport> inventory = new Memo<>();
+  private final Memo<List<PieceRef>> absent = new Memo<>();
   private volatile boolean cannotStore;
 
   public Repairer(
@@ -52,23 +56,37 @@ public final class Repairer {
     this.follower = follower;
     this.fetcher = fetcher;
     this.pace = pace;
+    thirds = new ThirdCopies(self, night.deadline(THIRD_COPY_DELAY));
     scrubs = new Deadline(() -> night.stage(SCRUB_SILENT_RUN), SCRUB_DELAY, scheduler);
     this.scheduler = scheduler;
   }
 
   /** Fetches what this node should hold and doesn't. */
   public void restore(LongConsumer pacing) {
+    restore(pacing, false);
+  }
+
+  /**
+   * @param all also a night's {@link ThirdCopies}
+   */
+  private void restore(LongConsumer pacing, boolean all) {
     List<Integer> own = follower.current(List.of()).placement().partitionsOf(self);
     fetcher.misses.sweep();
     Unavailable failure = null;
     boolean refused = false;
+    List<String> down = follower.down();
     for (int partition : own) {
       CatalogView view = follower.current(own);
       if (inventory(view).getMissing() == 0) {
+        thirds.noteWhole(view, down);
         break;
       }
+      Set<PieceName> waiting = all ? Set.of() : thirds.mayWait(absent(view, own), view, down);
       // Oldest first, because a run that needs the same partition fetches from the other end.
-      List<PieceRef> missing = fetcher.missing(view.partition(partition).getPiecesList());
+      List<PieceRef> missing =
+          fetcher.missing(view.partition(partition).getPiecesList()).stream()
+              .filter(piece -> !waiting.contains(PieceName.of(piece)))
+              .toList();
       for (List<PieceRef> batch : PieceLists.batches(missing)) {
         try {
           fetcher.fetch(view, batch, pacing);
@@ -86,6 +104,19 @@ public final class Repairer {
       throw failure;
     }
     restoreOthers();
+  }
+
+  /** A damaged file is not among them, since it may have been one of only two copies. */
+  private List<PieceRef> absent(CatalogView view, List<Integer> own) {
+    return absent.get(
+        List.of(store.changes(), view, own),
+        () -> {
+          Set<PieceName> files = Set.copyOf(store.names());
+          return own.stream()
+              .flatMap(partition -> view.partition(partition).getPiecesList().stream())
+              .filter(piece -> !files.contains(PieceName.of(piece)))
+              .toList();
+        });
   }
 
   /**
@@ -166,7 +197,7 @@ public final class Repairer {
         List.of(),
         _ -> {
           lookForPutBackFiles();
-          restore(_ -> {});
+          restore(_ -> {}, true);
           return report().toBuilder().setRepaired(store.repairedCount() - before).build();
         });
   }

@@ -116,12 +116,12 @@ public final class SliceCache {
 
   /** Verifies and keeps a slice. */
   Piece add(BundleSlice slice) {
-    PieceRef ref = slice.getFile().getRef();
+    PieceFile file = PieceLists.detached(slice.getFile());
+    PieceRef ref = file.getRef();
     receivedBytes.addAndGet(ref.getBytes());
-    var fresh = new Entry(ref, Piece.of(Packing.unpack(slice.getFile())), scheduler.nanos());
-    return entries
-        .computeIfAbsent(new Key(PieceName.of(slice.getBundle()), ref.getPartition()), _ -> fresh)
-        .piece();
+    var fresh = new Entry(ref, Piece.of(file), scheduler.nanos());
+    var key = new Key(PieceName.of(PieceLists.detached(slice.getBundle())), ref.getPartition());
+    return entries.computeIfAbsent(key, _ -> fresh).piece();
   }
 
   /** The slices of a partition that a position sees. {@link #ensure} comes first. */

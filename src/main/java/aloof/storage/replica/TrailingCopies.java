@@ -36,10 +36,17 @@ final class TrailingCopies {
    */
   record Copy(
       String machine, List<Integer> files, boolean first, CompletableFuture<PutReply> reply) {
-    boolean has(int file) {
+    boolean isStored() {
       return reply.state() == Future.State.SUCCESS
-          && reply.resultNow().getOutcome() == PutOutcome.PUT_STORED
-          && files.contains(file);
+          && reply.resultNow().getOutcome() == PutOutcome.PUT_STORED;
+    }
+
+    boolean hasFailed() {
+      return reply.isDone() && !isStored();
+    }
+
+    boolean has(int file) {
+      return isStored() && files.contains(file);
     }
   }
 
@@ -50,6 +57,21 @@ final class TrailingCopies {
   TrailingCopies(Function<String, CompletableFuture<?>> ping, Scheduler scheduler) {
     this.ping = ping;
     this.scheduler = scheduler;
+  }
+
+  /** Whether all are stored, and none long after the first. Otherwise the spares are needed. */
+  boolean areAllInTime(List<Copy> copies) {
+    long start = scheduler.nanos();
+    var changed = new Signal(scheduler);
+    for (Copy copy : copies) {
+      var _ = copy.reply().whenComplete((_, _) -> changed.fire());
+    }
+    changed.until(
+        () -> copies.stream().anyMatch(copy -> copy.reply().isDone()), BankCalls.TRANSFER_TIMEOUT);
+    changed.until(
+        () -> haveEnded(copies) || copies.stream().anyMatch(Copy::hasFailed),
+        Stragglers.patience(scheduler.nanos() - start));
+    return copies.stream().allMatch(Copy::isStored);
   }
 
   /** Waits for enough of the copies, and says whether the rest may trail. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.proto.BankHealth;
 import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.sim.SimProcess;
@@ -13,17 +14,21 @@ import aloof.storage.load.BankClient;
 import aloof.storage.load.ExpiryCount;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,5 +214,83 @@ class DayLoadTest {
     assertEquals(0, load.commit().getReplaced());
     assertEquals(110, count.getFirst().records());
     assertEquals(100, expireAfter(bank, count.getFirst(), 1).getRows());
+  }
+
+  /** Over 4 MiB, from a loader on machine 2. It replaces all that the bank had. */
+  private static Duration loadNight(SimBank bank, int rows) {
+    bank.steps.local = bank.name(2);
+    bank.disks.keySet().stream()
+        .filter(node -> bank.process(node).running())
+        .forEach(node -> bank.call(node, BankCalls.DELIVERED, BankCalls.VOID));
+    long start = bank.sim.nanos();
+    try (Load load = bank.client.load("night")) {
+      load.awaitedByLists();
+      load.add(bank.zeros(0, rows));
+      assertEquals(200, load.commit().getReplaced());
+    }
+    return Duration.ofNanos(bank.sim.nanos() - start);
+  }
+
+  /** How many running machines have synced each file of the night's load. */
+  private static Set<Long> nightsCopies(SimBank bank, Set<String> old) {
+    return Sets.difference(bank.copies().keySet(), old).stream()
+        .filter(file -> !file.endsWith(".tmp"))
+        .map(
+            file ->
+                bank.disks.keySet().stream()
+                    .filter(node -> bank.process(node).running())
+                    .filter(node -> bank.disks.get(node).holdsDurably(file))
+                    .count())
+        .collect(Collectors.toSet());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "5,true"})
+  void aNightsThirdCopiesFollowIt(int size, boolean bundling) {
+    SimBank bank = bank(size).bundling(bundling);
+    Set<String> old = bank.copies().keySet();
+    loadNight(bank, 150_000);
+    assertEquals(Set.of(2L), nightsCopies(bank, old));
+    bank.sim.runFor(Duration.ofSeconds(10));
+    assertEquals(Set.of(2L), nightsCopies(bank, old));
+    BankHealth health = bank.client.health();
+    assertEquals(2, health.getFewestCopies());
+    assertTrue(health.getSurvivable());
+
+    bank.sim.runFor(Duration.ofSeconds(55));
+    assertEquals(0, bank.client.health().getPartitionsShort());
+    bank.assertEveryFileHasThreeCopies();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "5,true"})
+  void butNotALostMachine(int size, boolean bundling) {
+    SimBank bank = bank(size).bundling(bundling);
+    Set<String> old = bank.copies().keySet();
+    loadNight(bank, 150_000);
+    bank.cutPower(bank.name(2));
+    bank.sim.runFor(Duration.ofSeconds(10));
+    assertEquals(Set.of(2L), nightsCopies(bank, old));
+    assertEquals(150_000, bank.read(bank.name(0), bank.pin()).size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "4,true"})
+  void aSlowOrPausedOrKilledMachineAddsUnderTenSecondsToANightsLoad(int size, boolean bundling) {
+    Map<String, BiConsumer<SimBank, String>> faults =
+        ImmutableMap.of(
+            "slow", (bank, node) -> bank.steps.slow.add(node),
+            "paused", (bank, node) -> bank.process(node).pause(),
+            "killed", SimBank::cutPower);
+    for (int node = 0; node < size; node++) {
+      for (var fault : faults.entrySet()) {
+        SimBank bank = bank(size).bundling(bundling);
+        Set<String> old = bank.copies().keySet();
+        fault.getValue().accept(bank, bank.name(node));
+        Duration took = loadNight(bank, 150_000);
+        assertTrue(took.toSeconds() < 10, fault.getKey() + " " + node + " took " + took);
+        assertTrue(Collections.min(nightsCopies(bank, old)) >= 2);
+      }
+    }
   }
 }
