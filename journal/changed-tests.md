@@ -171,3 +171,22 @@ The lead, a model that wrote none of these, read the lines that they replace. It
 | `AllowedFields` | A bank may send `times` | Wider on purpose, for the timeline. The changelog says what that tells |
 | The pages' tests | Shortcuts have Alt | The tests of a word that acts went with that behavior, and others show that a sentence judges nothing |
 | `TurnstileTest`, `TrialMachineTest` | Deleted with their code | `CatalogServiceTest` and `TrialDriverTest` cover what replaced it |
+
+## When the waves became the default
+
+Their author, a model, lists these for a second reading. No seed, workload or limit has changed unless a row says so.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TrafficRules`, `CheckerTest` | Candidates and distances are also read from batches and answers. A stalled gateway may have logged its wave's `most`, with an own list its credit, or in a recall what has left before | The old allowance was the request's `count`, which for a recall had no limit. A count allows none, and a new case shows that |
+| `AllowedFields` | The waves' replies | `docs/privacy.md` lists each field. None holds an id, and values only sealed |
+| `SolverHistoryTest` | `CreditWatch` in place of the old credit, which was for all banks together. "At first every record is new" became: on every night, as many left as were logged | It follows the credit's new rule. The waves' messages have no flag for new records |
+| `SolverNightsTest`, `StoredProofsTest` | Recalled records are those that a recall's wave has logged. Floors are read from lifts, withheld records from reports, and every batch of every rung counts as a batch | The same limits |
+| `SolverNightsTest`: a looser verdict | The test raises a probe's verdict to 850, where it halved the distances to get that | The same verdict |
+| `SolverNightsTest`: only own records join a proof | One check of a message that the waves lack is gone | All their searches pass the remaining check |
+| `SealingTest` | It changes an inquiry's batch, and also replays an earlier run's batch into the ladder | One more case |
+| `RunEndTest` | It loses a record between shard and gateway too. The miscounted replies are those to searches | One more case |
+| `ScenarioTest` | Its ambushes wait for answers, batches and counts, and an order is a wave's `most` | The same moments and limits, with 7 records for a top 6 |
+| `SolverCasesTest` | Distances and exact searches are counted in the new messages | The same limits |
+| `SimulationTest`, `HistoryCheckTest` | No record is "settled by own group". The history check demands `triangle` in its place | The waves have no such rung: a nominee's verdict settles a group by the triangle bound. A new sweep in rounds still demands it |
+| `WavesTest`, `LateCheckTest`, `RandomPlansTest`, `FullRegionTest`, `FullerWindowTest`, `SmallWaves`, `SmallWindows`, and the planted bugs in the old drivers | They ask for the old rounds | They test regions, planners, guidance and predicted floors, and go with those |

@@ -47,7 +47,7 @@ class HistoryCheckTest {
     }
     for (String seen :
         List.of(
-            "records settled: own group",
+            "records settled: triangle",
             "own lists compared",
             "entries with older neighbors compared",
             "writes with an etag applied")) {

@@ -40,7 +40,7 @@ record RowMaker(Event.Setup setup, int idsPerBank) {
     return rows;
   }
 
-  /** A bank has about three of each tight group, so that its regions gather them. */
+  /** A bank has about three of each tight group, too few to settle it alone. */
   private double[] groupMember(Random random) {
     int group = random.nextInt(Math.ceilDiv(idsPerBank, 9));
     Random center = new Random(seed(REPEATED_POINTS + group));

@@ -6,15 +6,13 @@ import java.io.IOException;
 import java.util.stream.Stream;
 
 /**
- * A {@link Sweep} in which the ladder goes in waves, and banks work as only large ones do: steps
- * pass through a deep tree, every rung is taken, and records move a few at a time. {@code InWaves
- * FIRST COUNT THREADS}.
+ * A {@link Sweep} in which banks work as only large ones do: steps pass through a deep tree, every
+ * rung is taken, and records move a few at a time. {@code InWaves FIRST COUNT THREADS}.
  */
 public final class InWaves {
   static final Variant VARIANT =
       new Variant(
           "in waves",
-          new Edit("solve/consortium/RunGroup.java", "\"false\"", "\"true\""),
           new Edit("solve/shard/Spread.java", "WAYS = 4", "WAYS = 2"),
           new Edit("solve/shard/HomeBounds.java", "TURN_BEAM = 32_768", "TURN_BEAM = 5"),
           new Edit(
@@ -23,6 +21,7 @@ public final class InWaves {
               "NEAR_SECTIONS = 3"),
           new Edit("solve/bank/HomeLadder.java", "LEAST_BEAM = 64", "LEAST_BEAM = 2"),
           new Edit("solve/bank/Ring.java", "PART = 4096", "PART = 7"),
+          new Edit("solve/protocol/CandidateLog.java", "1, 1 << 28", "1, 16"),
           new Edit("solve/bank/Cascade.java", "FEW = 64", "FEW = 2"),
           new Edit("solve/protocol/Codec.java", "MAX_BATCH = 32_768", "MAX_BATCH = 48"));
 

@@ -196,17 +196,17 @@ public final class PlantedBugs {
    */
   static final Map<Variant, String> OVERDRAFTS =
       ImmutableMap.of(
-          new Variant("a credit that is overdrawn for lone records", LONE_OVERDRAFT, UNCOUNTED),
+          InRounds.with("a credit that is overdrawn for lone records", LONE_OVERDRAFT, UNCOUNTED),
               "too many new records would await a verdict",
-          new Variant("a credit that is overdrawn for groups", GROUP_OVERDRAFT, UNCOUNTED),
+          InRounds.with("a credit that is overdrawn for groups", GROUP_OVERDRAFT, UNCOUNTED),
               "too many new records would await a verdict",
-          new Variant(
+          InRounds.with(
                   "a credit that is overdrawn for lone records, and no gateway counts",
                   LONE_OVERDRAFT,
                   UNCOUNTED,
                   UNCHECKED),
               "out without a verdict",
-          new Variant(
+          InRounds.with(
                   "a credit that is overdrawn for groups, and no gateway counts",
                   GROUP_OVERDRAFT,
                   UNCOUNTED,
@@ -215,21 +215,21 @@ public final class PlantedBugs {
 
   static final List<Variant> BUGS =
       List.of(
-          new Variant(
+          InRounds.with(
               "a reply counted twice: an old one is taken as new",
               new Edit("rpc/OpenCalls.java", "scheduler.randomLong() >>> 16", "0"),
               new Edit(
                   "solve/consortium/Exchange.java",
                   "|| answer.getAttempt() != log.attempt() || answer.getSerial() != request.getSerial()",
                   "")),
-          new Variant(
+          InRounds.with(
               "a reply counted twice: a candidate that arrives again is a neighbor again",
               new Edit("solve/bank/Attempt.java", "same < 0", "true")),
-          new Variant(
+          InRounds.with(
               "a reply counted twice: a second verdict brings a second neighbor",
               new Edit(
                   "solve/region/JudgedCandidates.java", "&& !judged.get(verdict.place())", "")),
-          new Variant(
+          InRounds.with(
               "a reply counted twice: a new gateway's candidates are neighbors again",
               new Edit("solve/region/Region.java", "record.foreign = Squares.NONE;", "")),
           new Variant(
@@ -360,17 +360,17 @@ List<Piece> pieces = open(view, refs);
           new Variant(
               "a bound without its margin: a score of 0 passes for equal neighbors",
               new Edit("solve/region/Triangle.java", "&& asFarAsItsTwins(p, q)", "")),
-          new Variant(
+          InRounds.with(
               "a group's member is its own witness",
               new Edit(
                   "solve/region/TightGroups.java", "other -> !other.equals(record)", "_ -> true")),
-          new Variant(
+          InRounds.with(
               "a group's member takes its nominee's bound",
               new Edit(
                   "solve/region/TightGroups.java",
                   "Triangle.bound(member.point, nominee.point, square, nominee.bound, k)",
                   "nominee.bound")),
-          new Variant(
+          InRounds.with(
               "a bank's own candidate is a neighbor beside its own bank's list",
               new Edit("solve/region/JudgedCandidates.java", "!candidate.own() &&", "")),
           new Variant(
@@ -379,13 +379,13 @@ List<Piece> pieces = open(view, refs);
                   "solve/protocol/Cutoff.java",
                   "named(cutoff) && bound.compareTo",
                   "bound.compareTo")),
-          new Variant("a record lost between its shard and its region", LOST_RECORD),
-          new Variant(
+          InRounds.with("a record lost between its shard and its region", LOST_RECORD),
+          InRounds.with(
               "a record lost between its shard and its region, and nobody counts",
               LOST_RECORD,
               new Edit(
                   "solve/bank/NodeTree.java", "getReceived() == handed", "getReceived() >= 0")),
-          new Variant(
+          InRounds.with(
               "a record lost by a shard that starts again under its old name",
               new Edit(
                   "solve/shard/LadderShard.java",
@@ -403,11 +403,11 @@ List<Piece> pieces = open(view, refs);
                   "index/store/FileBlocks.java",
                   "checksum(part, at, item, 0, end) == (int) INT.get(item, end)",
                   "true")),
-          new Variant(
+          InRounds.with(
               "a guess taken on trust: a radius that holds too few neighbors",
               new Edit(
                   "solve/consortium/CandidateLadder.java", "!guessed || list.length == k", "true")),
-          new Variant(
+          InRounds.with(
               "lost progress: a new coordinator doesn't read what has left before",
               new Edit(
                   "solve/consortium/BankLine.java",
@@ -415,7 +415,7 @@ List<Piece> pieces = open(view, refs);
                   "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
           DEAD_WITNESS,
           OWN_WITNESS,
-          new Variant(
+          InRounds.with(
               "a certificate given with a record in flight",
               new Edit(
                   "solve/consortium/RunSolver.java",

@@ -7,13 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ledger.RunResult;
 import aloof.model.RecordId;
-import aloof.proto.Disclose;
 import aloof.proto.FromBank;
 import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
+import aloof.proto.Wave;
 import aloof.sim.World.Site;
+import aloof.solve.Replies;
 import aloof.storage.piece.Batch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -51,13 +52,13 @@ class ScenarioTest {
       heard.add(message);
       coordinator.accept(message);
       heard.forEach(coordinator);
-      if (message.getSolved().getMeasure().getSquaresCount() > 0) {
+      if (Replies.found(message.getSolved()).anyMatch(found -> found.getSquaresCount() > 0)) {
         probesAfterExact += heard.stream().anyMatch(Echo::isProbe) ? 1 : 0;
       }
     }
 
     private static boolean isProbe(FromBank message) {
-      return message.getSolved().getMeasure().getUppersCount() > 0;
+      return Replies.found(message.getSolved()).anyMatch(found -> found.getUppersCount() > 0);
     }
   }
 
@@ -93,18 +94,23 @@ class ScenarioTest {
 
     @Override
     public void entering(Site site, ToBank message) {
-      if (message.getSolve().getDisclose().getSource() != Disclose.Source.NOTHING) {
+      Wave wave = message.getSolve().getAdvance().getWave();
+      if (wave.getMost() > 0 && !wave.getReleased()) {
         askers.add(message.getSolve().getNews().getAttempt());
+        records.setCount(site.name, wave.getMost());
       }
-      records.add(site.name, message.getSolve().getDisclose().getCredit());
     }
 
     @Override
     public void leaving(Site site, FromBank message, Points sealed) {
-      if (message.getSolved().hasDisclose()) {
+      if (message.getSolved().hasAdvance()) {
         records.setCount(site.name, 0);
       }
     }
+  }
+
+  private static boolean isCount(FromBank message) {
+    return message.getSolved().getAdvance().getReport().getReady().getBinsCount() > 0;
   }
 
   private static boolean disclosesFirstRecord(Line line, FromBank message) {
@@ -182,7 +188,7 @@ class ScenarioTest {
       Ambush death =
           new Ambush(
               line,
-              m -> m.getSolved().hasMeasure() && line.trial.border.disclosed(id) > after,
+              m -> m.getSolved().hasAnswers() && line.trial.border.disclosed(id) > after,
               () -> {
                 line.killCoordinator();
                 if (gatewaysToo) {
@@ -213,7 +219,7 @@ class ScenarioTest {
     Ambush death =
         new Ambush(
             line,
-            m -> m.getSolved().hasMeasure(),
+            m -> m.getSolved().hasAnswers(),
             () -> line.world.sites.forEach(site -> site.hosts.forEach(line::restart)));
     assertEquals(Line.LEADERS, line.list());
     assertTrue(death.sprung);
@@ -227,7 +233,7 @@ class ScenarioTest {
         new World.Tap() {
           @Override
           public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
-            if (stalled.isEmpty() && site.equals(line.bank()) && message.getSolved().hasSurvey()) {
+            if (stalled.isEmpty() && site.equals(line.bank()) && isCount(message)) {
               stalled.add(line.world.host(site.group.leader().orElseThrow()));
               stalled.getFirst().process().pause();
             }
@@ -239,7 +245,7 @@ class ScenarioTest {
       line.sim.runFor(Duration.ofMillis(1));
     }
     // The request to disclose now waits at the gateway, and the next coordinator gets no further
-    // than its survey.
+    // than the snapshot.
     stalled.add(line.world.host(line.world.ledger.leader().orElseThrow()));
     stalled.getLast().process().pause();
     line.sim.runFor(Duration.ofMillis(200));
@@ -258,7 +264,9 @@ class ScenarioTest {
   void aBankCutOffInMidRunIsNamedAndCausesNoMassDisclosure(Question.Method method) {
     Line line = new Line(4, method);
     new Ambush(
-        line, m -> m.getSolved().hasDisclose(), () -> line.world.network.isolate("bank-2-node-1"));
+        line,
+        m -> m.getSolved().getAdvance().hasBatch(),
+        () -> line.world.network.isolate("bank-2-node-1"));
     RunResult result = line.await(line.start(ofSeconds(100)));
     assertEquals(RunRecord.Status.INCOMPLETE, result.run().getStatus());
     assertEquals(List.of("bank-2"), result.run().getWaitingForList());

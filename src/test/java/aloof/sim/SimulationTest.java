@@ -96,7 +96,6 @@ class SimulationTest {
             "settled by proof",
             "settled by own bank",
             "settled by own bank, exact",
-            "settled by own group",
             "settled by triangle",
             "snapshot covers what was acknowledged",
             "state restored",
@@ -124,6 +123,15 @@ class SimulationTest {
   void thePromisesHoldWhenCandidatesAreDropped() throws IOException {
     String report = report(SmallWindows.VARIANT, 100);
     assertTrue(report.contains("100 of 100 seeds passed"), report);
+  }
+
+  @Test
+  @Tag("long")
+  void thePromisesHoldInRounds() throws IOException {
+    String report = report(InRounds.VARIANT, 100);
+    assertTrue(
+        report.contains("100 of 100 seeds passed") && report.contains("settled by own group"),
+        report);
   }
 
   @Test
@@ -166,7 +174,7 @@ class SimulationTest {
   void aRecordLostBetweenItsShardAndItsRegionIsCaught() throws IOException {
     Optional<String> failure =
         PlantedBugs.firstFailure(
-            new Variant("a lost record", PlantedBugs.LOST_RECORD),
+            InRounds.with("a lost record", PlantedBugs.LOST_RECORD),
             "600",
             Integer.toString(THREADS));
     assertTrue(failure.orElse("").contains("a record is lost"), failure::toString);

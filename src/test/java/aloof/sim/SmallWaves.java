@@ -4,13 +4,13 @@ import aloof.sim.Variant.Edit;
 import java.io.IOException;
 
 /**
- * A {@link Sweep} in which banks work as only large ones do: steps pass through a deep tree,
- * regions probe the nodes in waves, and records and candidates move a few at a time. {@code
+ * A {@link Sweep} in rounds, in which banks work as only large ones do: steps pass through a deep
+ * tree, regions probe the nodes in waves, and records and candidates move a few at a time. {@code
  * SmallWaves FIRST COUNT THREADS}.
  */
 public final class SmallWaves {
   static final Variant VARIANT =
-      new Variant(
+      InRounds.with(
           "small waves",
           new Edit("solve/plan/SearchCosts.java", "WAVE = 4", "WAVE = 2"),
           new Edit("solve/plan/SearchCosts.java", "PER_CALL = 400", "PER_CALL = 1"),

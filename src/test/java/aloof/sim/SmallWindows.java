@@ -4,15 +4,15 @@ import aloof.sim.Variant.Edit;
 import java.io.IOException;
 
 /**
- * A {@link Sweep} in which logs keep the values of only 1, 4, 16 or 64 judged candidates. A node's
- * window differs from its gateway's, as with unequal heaps. Regions stow all that is under the
- * floor. {@code SmallWindows FIRST COUNT THREADS}.
+ * A {@link Sweep} in rounds, in which logs keep the values of only 1, 4, 16 or 64 judged
+ * candidates. A node's window differs from its gateway's, as with unequal heaps. Regions stow all
+ * that is under the floor. {@code SmallWindows FIRST COUNT THREADS}.
  */
 public final class SmallWindows {
   private static final String LOG = "solve/protocol/CandidateLog.java";
 
   static final Variant VARIANT =
-      new Variant(
+      InRounds.with(
           "small windows",
           new Edit(LOG, "RunHeap.BYTES / 16;", "0; private int shift;"),
           new Edit(LOG, "boolean append(News news) {", "boolean append(News news) { shift = 3;"),

@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.proto.BankRequest;
 import aloof.proto.FromBank;
 import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.ToBank;
 import aloof.sim.Change.Row;
+import aloof.solve.Replies;
 import aloof.solve.bank.DisclosureLog;
 import aloof.storage.piece.Batch;
 import com.google.common.collect.Maps;
@@ -23,13 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -279,16 +282,24 @@ class StoredProofsTest {
   }
 
   private int hintsThatLeave() {
-    var hints = new AtomicInteger();
+    var hints = new Replies.Recalled();
+    Map<Long, BankRequest> bySerial = new HashMap<>();
     trial.world.taps.add(
         new World.Tap() {
           @Override
+          public void entering(World.Site site, ToBank message) {
+            bySerial.put(message.getSolve().getSerial(), message.getSolve());
+          }
+
+          @Override
           public void leaving(World.Site site, FromBank message, Points sealed) {
-            hints.addAndGet(message.getSolved().getDisclose().getHintsCount());
+            if (message.hasSolved()) {
+              hints.accept(bySerial.get(message.getSolved().getSerial()), message.getSolved());
+            }
           }
         });
     assertEquals(RunRecord.Status.COMMITTED, trial.checkRunEnds(NIGHTLY).getStatus());
-    return hints.get();
+    return hints.take();
   }
 
   @Test

@@ -23,6 +23,7 @@ class FullRegionTest {
   private static long disclosedUnderALowFloor(int recordSize) {
     try (var threads = new ThreadScheduler(3)) {
       var consortium = new MemoryConsortium(Generator.SCHEMA, 2, 1, threads);
+      consortium.waves = false;
       consortium.cap = Long.MAX_VALUE;
       var question = Question.newBuilder().setTop(200).setNeighbors(50);
       consortium.generate(new Generator(Workload.UNIFORM, 4, 12_000, 2, false));
@@ -49,6 +50,7 @@ class FullRegionTest {
   void disclosuresMakeRoom() {
     try (var threads = new ThreadScheduler(2)) {
       var consortium = new MemoryConsortium(Generator.SCHEMA, 1, 1, threads);
+      consortium.waves = false;
       consortium.generate(new Generator(Workload.named("gauss"), 5, 60_000, 1, false));
       consortium.cap = Long.MAX_VALUE;
       var question = Question.newBuilder().setTop(200).setNeighbors(10).setCold(true);

@@ -17,6 +17,7 @@ class FullerWindowTest {
   void aPeakDayBeginsOverTheLastDaysCutOff() {
     try (var threads = new ThreadScheduler(2)) {
       var consortium = new MemoryConsortium(Generator.SCHEMA, 2, 1, threads);
+      consortium.waves = false;
       consortium.cap = Long.MAX_VALUE;
       var days =
           new Days(consortium, new Generator(Workload.named("payments"), 3, 200_000, 2, false));

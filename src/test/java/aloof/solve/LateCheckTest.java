@@ -14,6 +14,7 @@ class LateCheckTest {
   void aBankThatHasStoppedUntilTheNextCheckGetsOneUnasked() {
     try (var threads = new ThreadScheduler(2)) {
       var consortium = new MemoryConsortium(Generator.SCHEMA, 2, 1, threads);
+      consortium.waves = false;
       new Days(consortium, new Generator(Workload.named("cards"), 3, 2000, 2, false));
       consortium.steerer =
           request ->

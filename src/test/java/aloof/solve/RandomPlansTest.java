@@ -81,6 +81,7 @@ class RandomPlansTest {
     int nodes = new int[] {2, 3, 6, 18}[random.nextInt(4)];
     MemoryConsortium consortium =
         new MemoryConsortium(schema, new int[] {1, 2, 3, 6}[random.nextInt(4)], nodes, SCHEDULER);
+    consortium.waves = false;
     consortium.cap = Long.MAX_VALUE;
     Supplier<double[]> points = SolverPropertiesTest.points(random, schema.size());
     SolverPropertiesTest.change(consortium, random, 0, 600 / nodes, points);

@@ -88,7 +88,25 @@ class RunEndTest {
   }
 
   @Test
+  void aRecordThatNeverReachesItsGatewayFailsTheRun() {
+    AtomicBoolean lost = new AtomicBoolean();
+    consortium.garbler =
+        reply -> {
+          List<Bounded> items = Bounded.from(reply.getItems());
+          if (!reply.hasLifted() || items.isEmpty() || lost.getAndSet(true)) {
+            return reply;
+          }
+          return reply.toBuilder()
+              .setItems(Bounded.toMessage(items.subList(1, items.size())))
+              .setLifted(reply.getLifted().toBuilder().setFrom(reply.getLifted().getFrom() + 1))
+              .build();
+        };
+    assertEquals(Invariant.RECORD_LOST, broken());
+  }
+
+  @Test
   void aRecordThatNeverReachesItsRegionFailsTheRun() {
+    consortium.waves = false;
     // With equal poles, all records go to the first node's region.
     Points poles =
         Codec.points(Collections.nCopies(RegionMap.poles(2), new double[Generator.FEATURES]));
@@ -118,7 +136,7 @@ class RunEndTest {
   void aNodesInvariantKeepsItsNameOnTheWayUpTheTree() {
     consortium.garbler =
         reply ->
-            reply.hasDistances() && !reply.getStepped()
+            reply.hasDistances() && !reply.hasLifted()
                 ? reply.toBuilder().setRecords(1).build()
                 : reply;
     assertEquals(Invariant.PARTITIONS_MISCOUNTED, broken());
@@ -139,7 +157,7 @@ class RunEndTest {
     AtomicBoolean lost = new AtomicBoolean();
     consortium.listener =
         (_, reply) -> {
-          if (reply.getDisclose().getTokensCount() > 1 && !lost.getAndSet(true)) {
+          if (Replies.tokens(reply).size() > 1 && !lost.getAndSet(true)) {
             if (loggedOthersInstead) {
               consortium.reorderDisclosures();
             } else {

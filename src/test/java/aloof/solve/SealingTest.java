@@ -26,7 +26,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,10 +143,11 @@ class SealingTest {
         assertThrows(BrokenInvariant.class, () -> assertRight(method)).invariant());
   }
 
-  private void assertCaughtInNews(Consumer<Sealed.Builder> change) {
+  private void assertCaughtInAnInquiry(Consumer<Sealed.Builder> change) {
     tamper(
-        request -> request.getNews().getSealedCount() > 0,
-        request -> change.accept(request.getNewsBuilder().getSealedBuilder(0)));
+        BankRequest::hasInquire,
+        request ->
+            change.accept(request.getInquireBuilder().getInquiriesBuilder(0).getSealedBuilder()));
     assertCaught(Question.Method.LADDER);
   }
 
@@ -157,11 +160,11 @@ class SealingTest {
   @Test
   void aChangedBatchFailsTheRun() {
     for (int at : new int[] {0, 40, -1}) {
-      assertCaughtInNews(batch -> batch.setValues(flipped(batch.getValues(), at)));
+      assertCaughtInAnInquiry(batch -> batch.setValues(flipped(batch.getValues(), at)));
     }
-    assertCaughtInNews(batch -> batch.setValues(batch.getValues().substring(0, 5)));
-    assertCaughtInNews(batch -> batch.setCount(batch.getCount() + 1));
-    assertCaughtInNews(batch -> batch.setPrints(batch.getValues()).clearValues());
+    assertCaughtInAnInquiry(batch -> batch.setValues(batch.getValues().substring(0, 5)));
+    assertCaughtInAnInquiry(batch -> batch.setCount(batch.getCount() + 1));
+    assertCaughtInAnInquiry(batch -> batch.setPrints(batch.getValues()).clearValues());
     tamper(
         BankRequest::hasMeasure,
         request -> {
@@ -180,6 +183,27 @@ class SealingTest {
         BankRequest::hasMeasure,
         request -> request.getMeasureBuilder().setSealed(0, earlier.getFirst()));
     assertCaught(Question.Method.SCORE);
+
+    // The very batch that the same question has sent before.
+    Map<Integer, Sealed> bySize = new ConcurrentHashMap<>();
+    tamper(
+        BankRequest::hasInquire,
+        request ->
+            request
+                .getInquire()
+                .getInquiriesList()
+                .forEach(one -> bySize.put(one.getRadiiCount(), one.getSealed())));
+    var _ = consortium.run(question().setCold(true)).list();
+    tamper(
+        BankRequest::hasInquire,
+        request -> {
+          var first = request.getInquireBuilder().getInquiriesBuilder(0);
+          first.setSealed(bySize.getOrDefault(first.getRadiiCount(), first.getSealed()));
+        });
+    assertEquals(
+        Invariant.SEAL_BROKEN,
+        assertThrows(BrokenInvariant.class, () -> consortium.run(question().setCold(true)))
+            .invariant());
   }
 
   @Test
@@ -256,7 +280,7 @@ class SealingTest {
       AtomicBoolean failed = new AtomicBoolean();
       consortium.listener =
           (_, reply) -> {
-            if (reply.hasMeasure() && !failed.getAndSet(true)) {
+            if (Replies.found(reply).findAny().isPresent() && !failed.getAndSet(true)) {
               consortium.failOver(failing);
             }
           };

@@ -11,10 +11,10 @@ import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.proto.AuditPlan;
 import aloof.proto.Explanation;
-import aloof.proto.NodeMeasure;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.ShardRequest;
+import aloof.proto.ShardSearch;
 import aloof.solve.consortium.Outcome;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
@@ -141,7 +141,9 @@ class SolverCasesTest {
     consortium.listener =
         (_, reply) ->
             distances.add(
-                (long) reply.getMeasure().getSquaresCount() + reply.getMeasure().getUppersCount());
+                Replies.found(reply)
+                    .mapToLong(found -> (long) found.getSquaresCount() + found.getUppersCount())
+                    .sum());
     var result = consortium.run(question(100));
     assertEquals(
         SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, 50).subList(0, 100),
@@ -166,20 +168,15 @@ class SolverCasesTest {
     assertTrue(searched.sum() < 250, searched + " exact searches");
   }
 
-  /** Those of a region's owner and those for candidates. */
-  private static int exactSearches(ShardRequest request) {
-    NodeMeasure measure = request.getRelay().getMeasure();
-    if (measure.getMeasure().getClaimsCount() > 0) {
-      // A claim without rings only leaves a hint.
-      return (int)
-          measure.getMeasure().getClaimsList().stream()
-              .filter(claim -> measure.getKind().getCells() == 0 && claim.getRingStepsCount() > 0)
-              .count();
+  /** Those at home and those for proofs. */
+  private static long exactSearches(ShardRequest request) {
+    ShardSearch search = request.getSearch();
+    if (search.getKind().getCells() > 0) {
+      return 0;
     }
-    return (request.getSearch().getKind().getCells() == 0
-            ? request.getSearch().getSquaresCount()
-            : 0)
-        + (measure.getKind().getCells() == 0 ? measure.getMeasure().getCandidatesCount() : 0);
+    // A claim without rings only leaves a hint.
+    return search.getSquaresCount()
+        - search.getClaimsList().stream().filter(claim -> claim.getRingStepsCount() == 0).count();
   }
 
   @Test

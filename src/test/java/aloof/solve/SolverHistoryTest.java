@@ -1,27 +1,25 @@
 package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.Score;
-import aloof.proto.News;
 import aloof.proto.Question;
-import aloof.solve.protocol.Codec;
+import aloof.solve.SolverPropertiesTest.Stored;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -53,41 +51,37 @@ class SolverHistoryTest {
       if (nodes > 1 && random.nextInt(5) == 0) {
         consortium.down.add(Integer.toString(random.nextInt(nodes)));
       }
-      AtomicLong fresh = watchCredit(consortium, top);
+      Collection<CreditWatch> credits = watchCredit(consortium);
       List<Entry> all = SolverPropertiesTest.pooled(consortium, consortium.schema, k);
       var result = consortium.run(Question.newBuilder().setTop(top).setNeighbors(k));
       assertEquals(all.subList(0, top), result.list(), "night " + night + " of seed " + seed);
-      assertTrue(night > 0 || fresh.get() == result.disclosed(), "At first every record is new");
+      assertEquals(result.disclosed(), credits.stream().mapToInt(CreditWatch::sent).sum());
       history.change(all.subList(0, 2 * top), k);
     }
   }
 
-  /**
-   * New records without a verdict stay within 1.25 top, or half of those that have one. Counts the
-   * new ones.
-   */
-  private static AtomicLong watchCredit(MemoryConsortium consortium, int top) {
-    Set<Integer> fresh = ConcurrentHashMap.newKeySet();
-    Set<Integer> judged = ConcurrentHashMap.newKeySet();
-    AtomicLong left = new AtomicLong();
-    consortium.steerer =
-        request -> {
-          News news = request.getNews();
-          IntStream.range(0, news.getFreshCount())
-              .filter(news::getFresh)
-              .forEach(c -> fresh.add(news.getFirstCandidate() + c));
-          Arrays.stream(Codec.places(news.getJudgedList()))
-              .filter(fresh::contains)
-              .forEach(judged::add);
-          return request;
-        };
+  /** Holds each bank to its credit in the next run. */
+  private static Collection<CreditWatch> watchCredit(MemoryConsortium consortium) {
+    Map<String, CreditWatch> credits = Maps.toMap(consortium.names(), _ -> new CreditWatch());
+    List<Stored> all = SolverPropertiesTest.records(consortium, consortium.schema);
     consortium.listener =
-        (_, reply) -> {
-          long all =
-              left.addAndGet(Collections.frequency(reply.getDisclose().getFreshList(), true));
-          assertTrue(all - judged.size() <= Math.max(top * 5 / 4, judged.size() / 2));
+        (request, reply) -> {
+          String bank = reply.getBank();
+          CreditWatch credit = credits.get(bank);
+          credit.entering(request);
+          if (reply.getAdvance().hasBatch()) {
+            double share =
+                (double) all.stream().filter(one -> one.bank().equals(bank)).count() / all.size();
+            assertEquals(
+                Optional.empty(),
+                credit.leaving(
+                    reply.getAdvance().getBatch(),
+                    request.getQuestion(),
+                    share,
+                    token -> consortium.isNew(bank, token)));
+          }
         };
-    return left;
+    return credits.values();
   }
 
   /** A consortium's data and all its earlier snapshots. */

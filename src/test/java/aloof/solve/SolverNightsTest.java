@@ -12,6 +12,7 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.proto.BankRequest;
+import aloof.proto.Judgments;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.solve.protocol.Codec;
@@ -103,20 +104,20 @@ class SolverNightsTest {
   }
 
   private static void beginWithTheLastCandidates(MemoryConsortium consortium) {
-    LongAdder hinted = new LongAdder();
-    consortium.listener = (_, reply) -> hinted.add(reply.getDisclose().getHintsCount());
+    var hinted = new Replies.Recalled();
+    consortium.listener = hinted;
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
     var first = consortium.run(question);
-    assertEquals(0, hinted.sumThenReset());
+    assertEquals(0, hinted.take());
 
     var next = consortium.run(question);
     assertEquals(first.list(), next.list());
-    long recalled = hinted.sumThenReset();
+    long recalled = hinted.take();
     assertTrue(recalled >= 0.95 * next.disclosed(), recalled + " of " + next.disclosed());
     assertTrue(next.progress().getRound() <= first.progress().getRound());
 
     assertEquals(first.list(), consortium.run(question.setCold(true)).list());
-    assertEquals(0, hinted.sum());
+    assertEquals(0, hinted.take());
   }
 
   @Test
@@ -130,8 +131,8 @@ class SolverNightsTest {
     Set<Double> floors = ConcurrentHashMap.newKeySet();
     consortium.watcher =
         (_, request) -> {
-          if (request.getClimb().getBeam() > 0) {
-            floors.add(request.getClimb().getFloor());
+          if (request.getLift().getBeam() > 0) {
+            floors.add(request.getLift().getFloor());
           }
         };
     var next = consortium.run(question);
@@ -270,7 +271,7 @@ class SolverNightsTest {
           consortium.cap = 1;
           consortium.listener =
               (_, reply) -> {
-                if (reply.getSurvey().hasWithheld()) {
+                if (reply.getAdvance().getReport().hasWithheld()) {
                   consortium.cap = Long.MAX_VALUE;
                 }
               };
@@ -284,10 +285,10 @@ class SolverNightsTest {
     MemoryConsortium consortium = consortium("cards", 4000, 2, 1);
     run(consortium).list();
     consortium.run(Question.newBuilder().setTop(20 * TOP).setNeighbors(K).setAside(true)).list();
-    LongAdder hinted = new LongAdder();
-    consortium.listener = (_, reply) -> hinted.add(reply.getDisclose().getHintsCount());
+    var hinted = new Replies.Recalled();
+    consortium.listener = hinted;
     run(consortium).list();
-    assertEquals(TOP, hinted.doubleValue(), 0.1 * TOP);
+    assertEquals(TOP, hinted.take(), 0.1 * TOP);
   }
 
   /** A cap of 1 lets out only what it already counts, at every bank. */
@@ -312,7 +313,7 @@ class SolverNightsTest {
           consortium.nextDay();
           consortium.allowsNew = false;
           LongAdder batches = new LongAdder();
-          consortium.listener = (_, reply) -> batches.add(reply.hasDisclose() ? 1 : 0);
+          consortium.listener = (_, reply) -> batches.add(reply.getAdvance().hasBatch() ? 1 : 0);
           assertEquals(list, consortium.rerun(question).list());
           assertTrue(2 * batches.sum() < consortium.disclosedIds().size(), batches::toString);
         });
@@ -331,8 +332,7 @@ class SolverNightsTest {
 
   /**
    * Two records lie 10 apart, 20 from another bank's cloud and 70 from their own. One's score of
-   * 400 settles the other under a cut-off of 950. With half the neighbors, its verdict of 850
-   * won't.
+   * 400 settles the other under a cut-off of 950. A probe's verdict of 850 won't.
    */
   @Test
   void aRerunWithALooserVerdictNeedsNoRoom() {
@@ -342,12 +342,16 @@ class SolverNightsTest {
           consortium.data.get(0).getFirst().add(cloudAnd(-70, 0, -5, 0, 5, -117.5, 0));
           consortium.data.get(1).getFirst().add(cloudAnd(20));
           consortium.steerer =
-              request ->
-                  request.hasMeasure() && !request.getMeasure().getExhaustive()
-                      ? request.toBuilder()
-                          .setMeasure(request.getMeasure().toBuilder().setLimit(K / 2))
-                          .build()
-                      : request;
+              request -> {
+                BankRequest.Builder looser = request.toBuilder();
+                Judgments verdicts = request.getAdvance().getVerdicts();
+                for (int v = 0; v < verdicts.getTokensCount(); v++) {
+                  if (!verdicts.getExact(v) && verdicts.getBounds(v) < 850) {
+                    looser.getAdvanceBuilder().getVerdictsBuilder().setBounds(v, 850);
+                  }
+                }
+                return looser.build();
+              };
           rerunWithNoRoom(consortium, Question.newBuilder().setTop(1).setNeighbors(K));
         });
   }
@@ -395,7 +399,6 @@ class SolverNightsTest {
     }
     consortium.watcher =
         (bank, request) -> {
-          assertFalse(request.getRelay().getMeasure().getKind().getOwn());
           if (bank == 0 && request.getSearch().getKind().getOwn()) {
             Codec.queries(request.getSearch())
                 .forEach(query -> remembered.add(Doubles.asList(query.point())));

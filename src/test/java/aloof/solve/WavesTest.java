@@ -23,6 +23,7 @@ class WavesTest {
   @Test
   void nodesThatDieBetweenWavesAreCountedOnceThroughTheirStandIns() {
     var consortium = new MemoryConsortium(Generator.SCHEMA, 1, NODES, new ThreadScheduler(1));
+    consortium.waves = false;
     consortium.cap = Long.MAX_VALUE;
     consortium.generate(new Generator(Workload.UNIFORM, 3, 9000, 1, false));
     var question = Question.newBuilder().setTop(1000).setNeighbors(10).setCold(true);

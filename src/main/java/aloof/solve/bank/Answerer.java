@@ -149,10 +149,15 @@ final class Answerer {
                 : ring.probe(queries, search, kind.first, kind.sections).lists())
             .iterator();
     for (Opened one : alike) {
+      int limit =
+          kind.exhaustive || one.inquiry.getLimit() == 0 ? view.k() : one.inquiry.getLimit();
       answers[one.number] =
           Codec.distances(
               one.points.stream()
-                  .map(_ -> Squares.within(lists.next(), Double.POSITIVE_INFINITY, view.k()))
+                  .map(
+                      _ ->
+                          Squares.within(
+                              lists.next(), Double.POSITIVE_INFINITY, Math.min(limit, view.k())))
                   .toList(),
               kind.exhaustive);
     }

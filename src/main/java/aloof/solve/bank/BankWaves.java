@@ -49,6 +49,9 @@ final class BankWaves extends BankPart {
   private final Shrinkage shrinkage = new Shrinkage();
   private @Nullable Cascade cascade;
 
+  /** While any bank forecasts, which goes by all verdicts. */
+  private volatile boolean showsAll;
+
   /** The wave that is under way, or 0. */
   private int wave;
 
@@ -112,7 +115,7 @@ final class BankWaves extends BankPart {
     if (reach > 0) {
       centers.add(shown.point(), shown.bound(), reach);
     }
-    if (4 * shown.bound() >= view.k() * reach) {
+    if (showsAll || 4 * shown.bound() >= view.k() * reach) {
       published.add(shown);
     }
   }
@@ -164,6 +167,7 @@ final class BankWaves extends BankPart {
   private AdvanceReply next(BankRequest request, RunKey key) {
     Advance order = request.getAdvance();
     EntryMessage shared = request.getGuidance().getCutoff();
+    showsAll = order.getWave().getSenders() > 0;
     Cascade rungs =
         cascade != null ? cascade : new Cascade(view, question, contenders, order.getWave());
     cascade = rungs;

@@ -46,7 +46,7 @@ final class Chooser {
   private List<Contender> counted = List.of();
   private Nominees nominees = new Nominees(List.of(), false, 1);
 
-  /** Whether some count has found more than its wave could take, long into the run. */
+  /** Whether the time was short or a count overfilled its wave, long into the run. */
   private boolean doubts;
 
   Chooser(
@@ -159,11 +159,13 @@ final class Chooser {
     double floor = wave.hasGroupFloor() ? wave.getGroupFloor() : Double.POSITIVE_INFINITY;
     List<Contender> ready =
         home.ready(wanted, () -> Math.max(wave.getLeast(), Math.min(floor, level(wave))), among);
+    int left = contenders.left.size();
+    forecast.observe(left);
     doubts |=
-        ready.size() == wanted && !forecast.isOrdinary(contenders.left.size(), gate.room().most());
+        forecast.isPressed(left)
+            || (ready.size() == wanted && !forecast.isOrdinary(left, gate.room().most()));
     // The cut-off says nothing of the pace while tight groups fill the waves. A rerun that spares
-    // the
-    // limits would keep a spot check's records back as if it needed them.
+    // the limits would keep a spot check's records back as if it needed them.
     if (doubts
         && !ready.isEmpty()
         && wave.getCare() == Wave.Care.NONE
@@ -185,7 +187,7 @@ final class Chooser {
     counted.forEach(
         one -> bounds.add(goesFirst(one, wave) ? Ranking.NO_BOUND : Offer.blurred(one.bound), 1));
     return WaveReport.newBuilder()
-        .setDoubts(doubts)
+        .setDoubts(doubts && !forecast.isSafe(left))
         .setLotted(lotted.size())
         .setReady(bounds.toMessage())
         .setDepth(

@@ -60,6 +60,9 @@ final class Forecast {
   private volatile @Nullable String reason;
   private long lastCap;
 
+  /** At least so many would leave in all if no further verdict settled any. */
+  private double needed = Double.POSITIVE_INFINITY;
+
   /** {@code allowed} is the time from the run's request to its deadline. */
   Forecast(
       Question question,
@@ -100,9 +103,35 @@ final class Forecast {
     return Optional.ofNullable(reason);
   }
 
+  /** Notes the bank's pace, given how many of its records have a verdict. */
+  void observe(long disclosed) {
+    pace.observe(disclosed, busyNanos.get() / 1e9);
+  }
+
+  /**
+   * How many of its records can have one by the deadline. All of the run's time counts as still to
+   * come, so that an outage can't tip the balance.
+   */
+  private double inTime(long disclosed) {
+    return (double) disclosed + pace.mostIn(allowed.toMillis() / 1e3);
+  }
+
+  /**
+   * Whether the time would run out before the cap does. That counts from half of an ordinary run
+   * on, so that a window is complete when the pace can be trusted.
+   */
+  boolean isPressed(long disclosed) {
+    long cap = room.get().most();
+    return inTime(disclosed) < (double) cap && !isOrdinary(2 * disclosed, cap);
+  }
+
+  /** Whether the sample's open records could all leave, so that there is nothing to project. */
+  boolean isSafe(long disclosed) {
+    return needed <= Math.min((double) room.get().most(), inTime(disclosed));
+  }
+
   /** Looks for a {@link #reason}. Called after each pass. */
   void check(int senders) {
-    pace.observe(evidence.verdicts().judged(), busyNanos.get() / 1e9);
     // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
     long cap = room.get().most();
     if (cap != lastCap) {
@@ -134,7 +163,7 @@ final class Forecast {
     boolean early = isOrdinary(disclosed, cap);
 
     if (view.cutoff().score() == 0
-        || (evidence.sample().isEmpty() && early)
+        || (evidence.sample().isEmpty() && early && !isPressed(disclosed))
         || (!starts.isEmpty() && 8L * judged <= 9L * starts.getLast().judged())) {
       return;
     }
@@ -144,20 +173,15 @@ final class Forecast {
     while (!starts.isEmpty() && 3L * starts.getFirst().judged() <= 2L * judged) {
       last = starts.removeFirst();
     }
-    starts.add(
-        new Projection.Start(
-            open,
-            (double) records / Math.max(1, evidence.sample().size()),
-            judged,
-            evidence.verdicts().size(),
-            disclosed));
+    double weight = (double) records / Math.max(1, evidence.sample().size());
+    needed = (double) disclosed + Projection.low(open.size()) * weight;
+    starts.add(new Projection.Start(open, weight, judged, evidence.verdicts().size(), disclosed));
     if (last == null || open.isEmpty()) {
       return;
     }
     Projection projection = new Projection(last, evidence.verdicts(), view, senders);
-    // All of the run's time counts as still to come, so that an outage can't tip the balance.
     // An early pace is not trusted, since much of the work at home comes first.
-    double inTime = disclosed * (1 + pace.mostIn(allowed.toMillis() / 1e3) / judged);
+    double inTime = inTime(disclosed);
     double most =
         goesOn
             ? Math.clamp(

@@ -222,11 +222,12 @@ final class Keepsakes {
     for (Contender one : keepsHints() ? contenders.left : List.<Contender>of()) {
       if (one.exact && !hinted.get(one.token)) {
         hinted.set(one.token);
+        // Without a proof it must leave again whenever its bound at home is open.
         add(
             one,
             Claim.newBuilder()
                 .setPassing(true)
-                .setHint(Hint.newBuilder().setWorth(Covers.up(one.bound))));
+                .setHint(Hint.newBuilder().setWorth(Covers.up(one.boundAtLeaving))));
       }
     }
     ring.claim(

@@ -250,6 +250,7 @@ final class LadderNominator implements Nominator {
     if ((!offers.isEmpty() || climbing)
         && !guidance.getSparing()
         && !(guidance.getGroupsFirst() && (absorbed || 2 * groups > offers.size()))) {
+      forecast.observe(view.verdicts().own());
       forecast.check(guidance.getSenders());
     }
     return new Standing(

@@ -1,8 +1,9 @@
 package aloof.solve.bank;
 
 /**
- * The least time that a bank has worked for each candidate, in any round. Its waits for another
- * bank or a leader are not work, and a failure inside the bank spoils only the round that it hits.
+ * The least time that a bank has worked for each of its candidates, in any round. Its waits for
+ * another bank or a leader are not work, and a failure inside the bank spoils only the round that
+ * it hits.
  */
 public final class Pace {
   /** The first rounds run on uncompiled code, and their batches are small. */
@@ -16,7 +17,7 @@ public final class Pace {
   private double lastSeconds;
   private double least = Double.POSITIVE_INFINITY;
 
-  /** Takes the run's totals so far: its candidates, and this bank's seconds of work. */
+  /** Takes the run's totals so far: the bank's candidates, and its seconds of work. */
   public void observe(long judged, double seconds) {
     if (judged > lastJudged && lastJudged > 0) {
       rounds++;

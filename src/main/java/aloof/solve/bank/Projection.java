@@ -29,11 +29,11 @@ final class Projection {
    */
   record Start(List<Sampled> open, double weight, int judged, int next, long own) {}
 
-  /** What the window did for a record: its nearer foreign squares, and its triangle bounds. */
+  /** What the window did for a record: its nearer foreign squares, and its best triangle bound. */
   private final class Helped implements FilteredPoints.Query {
     final Sampled record;
     final Squares.Smallest nearer = new Squares.Smallest(k, Squares.NONE);
-    final Squares.Smallest triangles = new Squares.Smallest(MOST_TRIANGLES, Squares.NONE);
+    double triangle = Double.POSITIVE_INFINITY;
     private final Judged judged;
 
     Helped(Sampled record, Judged judged) {
@@ -59,7 +59,7 @@ final class Projection {
       }
       // A record that was itself disclosed is paid for from the budget.
       if (!judged.isOwn(place) || square > 0) {
-        triangles.add(judged.triangle(place, record.point(), square));
+        triangle = Math.min(triangle, judged.triangle(place, record.point(), square));
       }
     }
   }
@@ -72,9 +72,6 @@ final class Projection {
 
   /** One record meets too few candidates to tell, so this many of like bounds pool theirs. */
   private static final int POOL = 150;
-
-  /** A record that so many triangle bounds reach is as good as settled. */
-  private static final int MOST_TRIANGLES = 150;
 
   /** Too few neighbors to tell how near more of them would be. */
   private static final int FEW = 15;
@@ -137,12 +134,8 @@ final class Projection {
     if (open.isEmpty()) {
       return false;
     }
-    long covers =
-        open.stream()
-            .flatMapToDouble(one -> Arrays.stream(one.triangles.list()))
-            .filter(bound -> bound <= cutoff)
-            .count();
-    // The share that no triangle bound reaches is smallest if no two of them reach the same record,
+    long covers = open.stream().filter(one -> one.triangle <= cutoff).count();
+    // The share that no triangle bound reaches is smallest if no two windows reach the same record,
     // as when each candidate stands for a tight group of its own.
     double uncovered = Math.max(0, 1 - windows * high(covers) / open.size());
     return low(disclosures(stillOpen(open, NEIGHBOR_GROWTH * windows, cutoff))) * uncovered * weight

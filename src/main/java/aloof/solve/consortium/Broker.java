@@ -35,6 +35,9 @@ final class Broker {
   /** A probe waits this long for the last tenth of its banks, or as long as the others took. */
   private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
 
+  /** Fewer banks than this may all give k distances. */
+  private static final int MANY_BANKS = 8;
+
   /** All that the hub knows of a candidate. */
   static final class Known {
     /** Bounds on its nearest squares at home and on the route so far, each record once. */
@@ -142,8 +145,14 @@ final class Broker {
         lists[c] = one.nearest;
       }
     }
+    Inquiry.Builder inquiry = inquiry(batch, lists);
+    List<Route.Leg> legs = route.stretch(batch.getFrom(), batch.getTo());
     List<CompletableFuture<Distances>> answers =
-        ask(inquiry(batch, lists), route.stretch(batch.getFrom(), batch.getTo()));
+        batch.getFrom() == 0 && batch.getTo() == 1 && legs.size() >= MANY_BANKS
+            ? legs.stream()
+                .flatMap(leg -> ask(inquiry.setLimit(share(leg.bank())), List.of(leg)).stream())
+                .toList()
+            : ask(inquiry, legs);
     awaitMost(answers);
     merge(answers.stream().filter(answer -> !answer.cancel(false)).toList(), lists, false);
     for (int c = 0; c < lists.length; c++) {
@@ -152,6 +161,16 @@ final class Broker {
       one.probed = batch.getTo();
       one.bound = Math.min(one.bound, Score.of(lists[c], k));
     }
+  }
+
+  /**
+   * How many distances a bank gives when all are probed at once. A radius from home holds about k
+   * records of each, and few of those matter. It is well over the bank's expected part of the k.
+   */
+  private int share(int asked) {
+    double all = (double) banks.stream().mapToLong(BeginReply::getNeighborhood).sum();
+    double expected = k * (double) banks.get(asked).getNeighborhood() / all;
+    return (int) Math.min(k, Math.ceil(2 * (expected + Math.sqrt(expected) + 1)));
   }
 
   /** Any radius that holds k records holds the k nearest. */

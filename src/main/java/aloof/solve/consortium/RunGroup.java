@@ -27,7 +27,7 @@ public final class RunGroup {
    * of 0.6.0, which take longer but may let fewer records out of a cold run: journal/waves.md.
    */
   public static final boolean IN_WAVES =
-      Boolean.parseBoolean(System.getProperty("aloof.waves", "false"));
+      Boolean.parseBoolean(System.getProperty("aloof.waves", "true"));
 
   private static final Duration RETRY = Duration.ofMillis(200);
 

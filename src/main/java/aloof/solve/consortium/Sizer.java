@@ -23,9 +23,12 @@ final class Sizer {
 
   /**
    * The same where candidates are each other's neighbors, so that each wave spares many of the
-   * next, and once a bank forecasts, which it can only do between two waves.
+   * next.
    */
   private static final double SLOW_GROWTH = 0.5;
+
+  /** The same while a bank forecasts, which it can only do between two waves. */
+  private static final double DOUBTED_GROWTH = 0.25;
 
   /** A bank that has counted only its highest may have many more nearly as high. */
   private static final double NEARLY = 0.8;
@@ -76,7 +79,11 @@ final class Sizer {
    * each bank sends. The highest bounds of all go first, and a tie in proportion.
    */
   int[] divide(Wave.Builder wave, List<WaveReport> counts) {
-    doubted |= counts.stream().anyMatch(WaveReport::getDoubts);
+    doubted = counts.stream().anyMatch(WaveReport::getDoubts);
+    if (doubted) {
+      wave.setWidth(
+          (int) Math.min(wave.getWidth(), Math.max(question.getTop(), DOUBTED_GROWTH * sent)));
+    }
     double width = wave.getWidth();
     List<DoubleToLongFunction> ready =
         counts.stream().map(report -> Histogram.from(report.getReady())).toList();
@@ -118,7 +125,7 @@ final class Sizer {
     return groupsFirst ? 0 : Math.scalb(1.25 * (double) Math.max(WIDE_TIE, places), tieWaves++);
   }
 
-  /** Whether a bank has begun to forecast. */
+  /** Whether a bank forecasts. */
   boolean isDoubted() {
     return doubted;
   }
