@@ -36,3 +36,17 @@ old solver, and no code is kept for older peers. What users have stored still op
 
 The ledger also stopped saving each round's scores. A new leader gets the candidates from the banks' disclosure logs, so nothing read
 them, and they held ids that now stay at home. Old entries replay, with that field passed over.
+
+## One site at a time
+
+Each of the first six releases raised the one version that every connection's greeting carried, so all sites had to stop at one moment, even for a release with only fixes. The link had a number of its own in `LinkHello`, but the greeting refused a peer before that was read.
+Now a link's greeting carries the link's version, and every other connection that of the calls within a site. Nothing but the link crosses a site's edge: a call from another site is refused whatever its version.
+
+| How CI could notice a change of the link | Why not, or why |
+|---|---|
+| A digest of the `.proto` files | A comment would change it, and `rounds.proto` and `model.proto` also hold what never leaves a bank |
+| One digest of the reachable messages | A failure doesn't say what changed, and two branches always conflict |
+| A line for each reachable field and constant (chosen) | 820 lines that merge, and a failure names the field |
+
+The record names the release that brought its version, and `.ci/record-link` refuses to change it under any later one. Otherwise recording would be the easy way around the check.
+It can't see a field that keeps its form and changes its meaning, as `Survey.floor` above would have. That is left to whoever makes the change, and `Dialer.VERSION` says so.

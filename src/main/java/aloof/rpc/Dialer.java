@@ -15,7 +15,11 @@ public interface Dialer {
           ToBank.getDefaultInstance(),
           Set.of(Role.GATEWAY));
 
-  /** The version of the messages on the link. Both ends must have the same. */
+  /**
+   * The version of the link, which all sites must share. Raised by any change of its messages,
+   * which {@code LinkVersionTest} notices, or of what they mean, how they are framed or sealed, or
+   * which lists they lead to, which it can't.
+   */
   int VERSION = 7;
 
   /** In a link's close reason, a sign that the coordinator refused the bank's certificate. */

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
  *
  * @param id the call that it belongs to, or 0
  */
-@SuppressWarnings("EnumOrdinal") // Both ends are of one release.
+@SuppressWarnings("EnumOrdinal") // LinkVersionTest holds the order.
 record Frame(Kind kind, int id, int number, String text) {
   static final int HEADER_BYTES = 13;
   static final int MAX_TEXT_BYTES = 4096;

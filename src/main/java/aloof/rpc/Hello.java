@@ -14,6 +14,11 @@ record Hello(String version, String copy, String purpose) {
   static final String CALLS = "calls";
   static final String RAFT = "raft";
 
+  /** In this release's version. */
+  Hello(String copy, String purpose) {
+    this(Protocol.version(purpose), copy, purpose);
+  }
+
   static Hello of(Frame frame) {
     List<String> lines = Splitter.on('\n').splitToList(frame.text());
     return new Hello(lines.getFirst(), Iterables.get(lines, 1, ""), Iterables.get(lines, 2, ""));

@@ -118,8 +118,7 @@ public final class TlsEndpoint implements Endpoint, Suspendable, AutoCloseable {
   private void welcome(Channel socket, Wire wire, Hello hello) {
     List<X509Certificate> chain = Connection.chainOf(socket);
     Peer peer = new Peer(Subject.of(chain.getFirst()).caller(), chain);
-    Optional<Failure> refusal =
-        misdirection(hello.copy()).or(() -> mismatch(peer.caller(), hello.version()));
+    Optional<Failure> refusal = misdirection(hello.copy()).or(() -> mismatch(peer.caller(), hello));
     if (refusal.isPresent()) {
       wire.greet(refusal.get().toFrame(0));
     } else if (hello.purpose().equals(Hello.CALLS)) {
@@ -257,11 +256,11 @@ public final class TlsEndpoint implements Endpoint, Suspendable, AutoCloseable {
                 .formatted(self.name(), copy, site, meant, option, copy)));
   }
 
-  private Optional<Failure> mismatch(Caller caller, String version) {
-    if (Protocol.VERSION.equals(version)) {
+  private Optional<Failure> mismatch(Caller caller, Hello hello) {
+    if (Protocol.version(hello.purpose()).equals(hello.version())) {
       return Optional.empty();
     }
-    String why = Protocol.mismatch(self.name(), caller.name(), version);
+    String why = Protocol.mismatch(self.name(), caller.name(), hello);
     if (caller.role().serves()) {
       mismatches.put(caller, why);
     }

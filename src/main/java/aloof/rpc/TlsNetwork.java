@@ -97,8 +97,7 @@ public final class TlsNetwork implements Network, Suspendable, AutoCloseable {
   }
 
   private Route newRoute(Destination to) {
-    Hello hello =
-        new Hello(Protocol.VERSION, copy.toString(), to.raft() ? Hello.RAFT : Hello.CALLS);
+    Hello hello = new Hello(copy.toString(), to.raft() ? Hello.RAFT : Hello.CALLS);
     return new Route(
         (to.raft() ? Loops.RAFT : Loops.SOCKETS).next(),
         dial(to.address(), null, ownSide, hello)::start,
@@ -158,8 +157,7 @@ public final class TlsNetwork implements Network, Suspendable, AutoCloseable {
       link.end(refused.get());
       return link;
     }
-    Hello hello =
-        new Hello(Protocol.VERSION, ledgerCopy == null ? "" : ledgerCopy.toString(), method.name());
+    Hello hello = new Hello(ledgerCopy == null ? "" : ledgerCopy.toString(), method.name());
     Dial dial = dial(address, proxy, coordinators.get(), hello);
     links.add(link);
     var _ =

@@ -14,13 +14,13 @@ import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 
 /** The product with a few edits, compiled from a scratch copy so that it needs no switches. */
-record Variant(String name, List<Edit> edits) {
+public record Variant(String name, List<Edit> edits) {
   /**
    * Replaces text that occurs once in a file under src/main/java/aloof, whatever its line breaks.
    */
-  record Edit(String file, String from, String to) {}
+  public record Edit(String file, String from, String to) {}
 
-  Variant(String name, Edit... edits) {
+  public Variant(String name, Edit... edits) {
     this(name, List.of(edits));
   }
 
@@ -36,7 +36,7 @@ record Variant(String name, List<Edit> edits) {
   }
 
   /** Fills an empty folder with the changed classes, and returns it. */
-  Path compile(Path folder) throws IOException {
+  public Path compile(Path folder) throws IOException {
     List<String> javac =
         new ArrayList<>(List.of("-proc:none", "-cp", Jvm.CLASS_PATH, "-d", folder.toString()));
     for (Edit edit : edits) {
