@@ -68,7 +68,11 @@ public record BlockLayout(int features) {
   }
 
   public float scale(int[] block, int row) {
-    return Float.intBitsToFloat(block[scaleField() * WIDTH + row] & ~GRADE);
+    return scale(block[scaleField() * WIDTH + row]);
+  }
+
+  static float scale(int field) {
+    return Float.intBitsToFloat(field & ~GRADE);
   }
 
   /**
@@ -76,8 +80,12 @@ public record BlockLayout(int features) {
    * rounding error is at most {@code sqrt(features) / 2} times this.
    */
   public float coarseness(int[] block, int row) {
-    // Exact, since the scale has 16 significant bits.
-    return scale(block, row) * (((block[scaleField() * WIDTH + row] & GRADE) + 1) * 0x1p-8f);
+    return coarseness(block[scaleField() * WIDTH + row]);
+  }
+
+  /** The same from the scale's field. It is exact, since the scale has 16 significant bits. */
+  public static float coarseness(int field) {
+    return scale(field) * (((field & GRADE) + 1) * 0x1p-8f);
   }
 
   /** The least scale that fits a feature of this size into a byte. */

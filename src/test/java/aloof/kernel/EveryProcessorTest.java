@@ -3,6 +3,7 @@ package aloof.kernel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.index.search.FringeTest;
 import aloof.solve.DeadRowsTest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +45,8 @@ class EveryProcessorTest {
       new KernelTest().encodesAndScansAsThePlainTwinDoes(features);
       new KernelTest().siftsAsThePlainTwinDoes(features);
     }
+    new TablesTest().sumsAreThoseOfThePlainTwin(13);
+    new TablesTest().anEncodedRowIsAsFarAsItsValues(39);
     new KernelTest().comparesAndRoutesAsThePlainTwinDoes();
     new KernelTest().screensAsThePlainTwinDoes(37);
     new KernelTest().exactSquaresMatchToTheBit();
@@ -54,5 +57,6 @@ class EveryProcessorTest {
     for (int features : new int[] {3, 29}) {
       new DeadRowsTest().boundsHoldAndSearchesAreExact(features);
     }
+    new FringeTest().eachRecordIsFoundOnceInEverySnapshot(11);
   }
 }

@@ -33,7 +33,7 @@ import net.jqwik.api.ShrinkingMode;
  * One index against brute force over several nights, on awkward data. A list shows a bound that is
  * too low only if it lies at the cut-off, so this looks at the bounds themselves.
  */
-class IndexPropertiesTest {
+public class IndexPropertiesTest {
   private static final Scheduler SCHEDULER = new ThreadScheduler(2);
   private static final int WATCHED = 200;
 
@@ -56,7 +56,7 @@ class IndexPropertiesTest {
     }
   }
 
-  static LiveRows piece(int night, int count, Supplier<double[]> points) {
+  public static LiveRows piece(int night, int count, Supplier<double[]> points) {
     double[] values =
         Stream.generate(points).limit(count).flatMapToDouble(Arrays::stream).toArray();
     long[] ids = LongStream.range(0, count).map(row -> 1000 * row + night).toArray();
@@ -64,13 +64,13 @@ class IndexPropertiesTest {
         MemoryRows.of("night " + night, values.length / count, ids, values), new BitSet());
   }
 
-  static LiveRows thinned(LiveRows piece, SplittableRandom random) {
+  public static LiveRows thinned(LiveRows piece, SplittableRandom random) {
     BitSet dead = (BitSet) piece.dead().clone();
     random.ints(piece.rows().count() / 20, 0, piece.rows().count()).forEach(dead::set);
     return new LiveRows(piece.rows(), dead);
   }
 
-  static Map<RecordId, double[]> live(List<LiveRows> pieces, double[] scales) {
+  public static Map<RecordId, double[]> live(List<LiveRows> pieces, double[] scales) {
     Map<RecordId, double[]> live = new LinkedHashMap<>();
     for (LiveRows piece : pieces) {
       for (int row = 0; row < piece.rows().count(); row++) {
@@ -83,7 +83,8 @@ class IndexPropertiesTest {
   }
 
   /** Watches the oldest records, so that it asks about the same ones as on earlier nights. */
-  static void check(Index index, Map<RecordId, double[]> live, int k, SplittableRandom random) {
+  public static void check(
+      Index index, Map<RecordId, double[]> live, int k, SplittableRandom random) {
     Map<RecordId, Double> bounds = climbAll(index, k);
     assertEquals(live.keySet(), bounds.keySet());
     List<double[]> nearest = new ArrayList<>();

@@ -34,7 +34,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 /** Both methods and single scores against pooled brute force, bit for bit, on awkward data. */
-class SolverPropertiesTest {
+public class SolverPropertiesTest {
   private static final Scheduler SCHEDULER = new ThreadScheduler(3);
   private static final int TIMES = 100;
 
@@ -255,7 +255,7 @@ class SolverPropertiesTest {
     }
   }
 
-  static Supplier<double[]> points(SplittableRandom random, int features) {
+  public static Supplier<double[]> points(SplittableRandom random, int features) {
     int shape = random.nextInt(6);
     double size =
         new double[] {1, 1, 1, 1e-3, 1e-20, 1e-42, 1e-160, 1e-310, 1e12, 1e26}[random.nextInt(10)];

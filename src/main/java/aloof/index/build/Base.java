@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of an index that outlasts its snapshot, and that may be stored. Immutable: a {@link
@@ -18,13 +20,21 @@ import java.util.function.UnaryOperator;
  * @param held the references in its segments, dead or alive. Each is there once
  * @param blanked those of them that have been erased where they lie
  * @param units they have the tree's cells in order, and then the wild one
+ * @param fringe empty until a search or the background has built one. Bases with the same lasting
+ *     segments share it, and it is never stored
  */
 public record Base(
-    RowNumbering numbering, BitSet held, BitSet blanked, Tree tree, List<Unit> units) {
+    RowNumbering numbering,
+    BitSet held,
+    BitSet blanked,
+    Tree tree,
+    List<Unit> units,
+    AtomicReference<@Nullable Fringe> fringe) {
 
   /** Reads all references. */
   public static Base of(RowNumbering numbering, Tree tree, List<Unit> units) {
-    Base base = new Base(numbering, new BitSet(), new BitSet(), tree, units);
+    Base base =
+        new Base(numbering, new BitSet(), new BitSet(), tree, units, new AtomicReference<>());
     int[] refs = new int[WIDTH];
     for (Segment segment : base.segments()) {
       segment.blocks().expectRefs();
@@ -95,7 +105,8 @@ public record Base(
         held,
         blanked,
         tree,
-        units.stream().map(unit -> new Unit(unit.tiers().stream().map(copy).toList())).toList());
+        units.stream().map(unit -> new Unit(unit.tiers().stream().map(copy).toList())).toList(),
+        fringe);
   }
 
   /**

@@ -219,8 +219,7 @@ final class CellPacker {
         groups.add(group);
       }
     }
-    double error = shape.error(cell, coarsest);
-    double reach = Math.sqrt(layout.norm(data, 0)) * (1 + shape.margins().gamma()) + error;
-    return new Packed(data, size, Margins.up(reach), Margins.up(error), twinRows, groups);
+    float reach = shape.reach(cell, layout.norm(data, 0), coarsest);
+    return new Packed(data, size, reach, Margins.up(shape.error(cell, coarsest)), twinRows, groups);
   }
 }

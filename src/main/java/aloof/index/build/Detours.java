@@ -2,7 +2,6 @@ package aloof.index.build;
 
 import static aloof.kernel.BlockLayout.LANES;
 
-import aloof.kernel.Kernel;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -71,7 +70,7 @@ public final class Detours {
     while (link >= 0) {
       int fan = router.forks()[link + 1];
       int table = router.forks()[link];
-      int best = weigh(router.tables(), table, fan, rows, row);
+      int best = router.nearest(link, stride, rows, row, sums);
       float[] widths =
           known.byChild.computeIfAbsent(
               (((long) link + best) << 24) + bough, _ -> widths(router.tables(), table, fan, best));
@@ -85,16 +84,6 @@ public final class Detours {
       link = router.forks()[link + 2 + best];
     }
     return ~link;
-  }
-
-  /** Returns a fork's nearest child, and leaves each one's sum. */
-  private int weigh(float[] tables, int table, int fan, float[] rows, int row) {
-    Kernel.ACTIVE.weigh(stride, tables, table, fan, rows, row, sums);
-    int best = 0;
-    for (int lane = 1; lane < fan; lane++) {
-      best = sums[lane] < sums[best] ? lane : best;
-    }
-    return best;
   }
 
   private float[] widths(float[] tables, int table, int fan, int best) {

@@ -36,8 +36,9 @@ public final class RefSet {
     }
   }
 
-  boolean has(int ref) {
-    return bit(ref) != 0;
+  public boolean has(int ref) {
+    int page = pages[Math.min(ref >>> PAGE_BITS, pages.length - 1)];
+    return page == ALL || (page == SOME && bit(ref) != 0);
   }
 
   private int bit(int ref) {

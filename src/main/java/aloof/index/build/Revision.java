@@ -9,9 +9,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the next {@link Base} for one snapshot's records, at a cost that follows the units that it
@@ -42,6 +44,11 @@ public final class Revision {
   private final Scheduler scheduler;
   private Tree tree;
 
+  /** See {@link Base#fringe}. It is that of the {@link #origin} while their lasting rows agree. */
+  private AtomicReference<@Nullable Fringe> fringe;
+
+  private final List<int[]> origin;
+
   private Revision(
       Base base, RowNumbering numbering, RowRefs pieces, Workspace space, Scheduler scheduler) {
     this.numbering = numbering;
@@ -52,6 +59,8 @@ public final class Revision {
     blanked = copy(base.blanked());
     units = new ArrayList<>(base.units());
     tree = base.tree();
+    fringe = base.fringe();
+    origin = lastingSizes(units);
     layout = base.layout();
     heapBytes = space.heapBytes();
   }
@@ -132,7 +141,19 @@ public final class Revision {
   /** As it stands. */
   public Base base() {
     blanked.and(held);
-    return new Base(numbering, copy(held), copy(blanked), tree, List.copyOf(units));
+    if (!lastingSizes(units).equals(origin)) {
+      fringe = new AtomicReference<>();
+    }
+    return new Base(numbering, copy(held), copy(blanked), tree, List.copyOf(units), fringe);
+  }
+
+  /** A segment's copies in files and its new cuts share this array, and no other segment does. */
+  private static List<int[]> lastingSizes(List<Unit> units) {
+    return units.stream()
+        .flatMap(unit -> unit.lasting().stream())
+        .filter(segment -> segment.records() > 0)
+        .map(Segment::sizes)
+        .toList();
   }
 
   /** The fresh and the dead records, as a share of the live ones. */
@@ -153,6 +174,8 @@ public final class Revision {
   /** See {@link Base#blanked}. */
   public void noteBlanked(BitSet refs) {
     blanked.or(refs);
+    // Even its boxes could tell of them.
+    fringe = refs.isEmpty() ? fringe : new AtomicReference<>();
   }
 
   /** Encodes some live records that it doesn't hold, as fresh ones. */

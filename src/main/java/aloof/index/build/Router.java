@@ -2,6 +2,7 @@ package aloof.index.build;
 
 import static aloof.kernel.BlockLayout.LANES;
 
+import aloof.kernel.Kernel;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +84,26 @@ record Router(int[] forks, float[] tables, int root, int ends) {
       }
       return fork;
     }
+  }
+
+  /** The end that one row reaches. */
+  int end(int stride, float[] rows, int row, float[] sums) {
+    int link = root;
+    while (link >= 0) {
+      link = forks[link + 2 + nearest(link, stride, rows, row, sums)];
+    }
+    return ~link;
+  }
+
+  /** Returns a fork's nearest child, and leaves each one's sum. */
+  int nearest(int fork, int stride, float[] rows, int row, float[] sums) {
+    int fan = forks[fork + 1];
+    Kernel.ACTIVE.weigh(stride, tables, forks[fork], fan, rows, row, sums);
+    int best = 0;
+    for (int lane = 1; lane < fan; lane++) {
+      best = sums[lane] < sums[best] ? lane : best;
+    }
+    return best;
   }
 
   /** Routes the first {@code count} rows. The sink gets the ends in rising order. */

@@ -79,6 +79,11 @@ public record Shape(
     return margins.perScale() * coarseness + slack[cell];
   }
 
+  /** How far from its center a record with at most this norm and coarseness may be. */
+  public float reach(int cell, float norm, float coarseness) {
+    return Margins.up(Math.sqrt(norm) * (1 + margins.gamma()) + error(cell, coarseness));
+  }
+
   /** How far a row's record may be from its decoded position. */
   public double error(int cell, int[] block, int row) {
     return error(cell, layout().coarseness(block, row));

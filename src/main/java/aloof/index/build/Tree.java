@@ -28,6 +28,13 @@ public record Tree(Shape shape, Node root, Router trunk, List<Router> boughs, in
         Node.firstLeaves(tops));
   }
 
+  /** The cell to which a row goes. {@code sums} is room for a vector. */
+  public int cellOf(float[] rows, int row, float[] sums) {
+    int stride = shape.layout().stride();
+    int bough = trunk.end(stride, rows, row, sums);
+    return firstCells[bough] + boughs.get(bough).end(stride, rows, row, sums);
+  }
+
   public void write(ArrayWriter out) {
     shape.frame().write(out);
     root.write(out);

@@ -78,6 +78,34 @@ final class Cells {
     }
   }
 
+  /**
+   * The same without some rows. Only searches may use it.
+   *
+   * @param rows for each block, those of its live rows that stay
+   * @param shorter for each block, their reach
+   */
+  Cells(Cells all, int[] rows, float[] shorter) {
+    segments = all.segments;
+    layout = all.layout;
+    twins = all.twins;
+    liveRecords = all.liveRecords;
+    homes = all.homes;
+    firsts = new int[all.firsts.length];
+    int most = (int) IntStream.of(rows).filter(bits -> bits != 0).count();
+    addresses = new int[most];
+    lives = new int[most];
+    reaches = new float[most];
+    cellOfBlock = new int[most];
+    for (int cell = 0, end = 0; cell < homes.length; cell++) {
+      for (int b = all.first(cell); b < all.end(cell); b++) {
+        if (rows[b] != 0) {
+          insert(cell, end++, all.addresses[b], rows[b], shorter[b]);
+        }
+      }
+      close(cell, end);
+    }
+  }
+
   /** For each segment's blocks, a bit for each row that holds a live record. */
   private int[][] masks(
       Base base, BitSet live, Map<Blocks, Segment.Marks> known, Scheduler scheduler) {
@@ -122,23 +150,21 @@ final class Cells {
 
   /** Appends the live blocks that a cell has in all tiers. */
   private void gather(int cell, int own, int[][] masks) {
-    int start = firsts[cell];
-    int end = start;
+    int end = firsts[cell];
     for (int tier = 0; tier < Unit.TIERS; tier++) {
       Segment segment = segments[homes[cell] + tier];
       int[] rows = masks[homes[cell] + tier];
       for (int b = segment.firsts()[own]; b < segment.firsts()[own + 1]; b++) {
         if (rows[b] != 0) {
-          cellOfBlock[end] = cell;
-          insert(
-              Math.max(start, end - MOST_PASSED),
-              end++,
-              b << TIER_BITS | tier,
-              rows[b],
-              segment.reaches()[b]);
+          insert(cell, end++, b << TIER_BITS | tier, rows[b], segment.reaches()[b]);
         }
       }
     }
+    close(cell, end);
+  }
+
+  private void close(int cell, int end) {
+    int start = firsts[cell];
     firsts[cell + 1] = end;
     for (int b = end - 2; end - start > MOST_PASSED && b >= start; b--) {
       reaches[b] = Math.max(reaches[b], reaches[b + 1]);
@@ -146,7 +172,9 @@ final class Cells {
   }
 
   /** Each tier is nearly in order, and the later ones are small. */
-  private void insert(int start, int end, int address, int rows, float reach) {
+  private void insert(int cell, int end, int address, int rows, float reach) {
+    cellOfBlock[end] = cell;
+    int start = Math.max(firsts[cell], end - MOST_PASSED);
     int at = end;
     for (; at > start && reaches[at - 1] < reach; at--) {
       addresses[at] = addresses[at - 1];
@@ -158,12 +186,13 @@ final class Cells {
     reaches[at] = reach;
   }
 
-  private int segmentOf(int block) {
+  /** Its number among the {@link Base#segments}. */
+  int segmentOf(int block) {
     return homes[cellOfBlock[block]] + (addresses[block] & TIER);
   }
 
   /** A block's number in its segment. */
-  private int number(int block) {
+  int number(int block) {
     return addresses[block] >>> TIER_BITS;
   }
 
@@ -217,7 +246,12 @@ final class Cells {
     return (own.rows(number) >>> row & 1) == 0 ? 1 : own.size(own.group(number, row));
   }
 
-  private int twinRows(int block) {
+  boolean isFresh(int block) {
+    return (addresses[block] & TIER) == Unit.FRESH;
+  }
+
+  /** A bit for each of a block's rows that may stand for several records. */
+  int twinRows(int block) {
     return twins[segmentOf(block)].rows(number(block));
   }
 

@@ -24,12 +24,28 @@ final class ExactNearest extends Nearest {
 
   @Override
   void offer(Block block, int row, float square, float doubt, float error) {
-    double lower = Math.sqrt(Math.max(0, (double) square - doubt)) - error * (1 + 0x1p-21);
-    if (lower > radius) {
-      return;
+    double lower = lower(square, doubt, error);
+    if (lower <= radius) {
+      super.offer(block, row, square, doubt, error);
+      suspect(new Suspect(lower, block.refs(row, k)));
     }
-    super.offer(block, row, square, doubt, error);
-    suspects.add(new Suspect(lower, block.refs(row, k)));
+  }
+
+  @Override
+  void offer(int ref, float square, float doubt, float error) {
+    double lower = lower(square, doubt, error);
+    if (lower <= radius) {
+      super.offer(ref, square, doubt, error);
+      suspect(new Suspect(lower, new int[] {ref}));
+    }
+  }
+
+  private static double lower(float square, float doubt, float error) {
+    return Math.sqrt(Math.max(0, (double) square - doubt)) - error * (1 + 0x1p-21);
+  }
+
+  private void suspect(Suspect next) {
+    suspects.add(next);
     // Float32 can't rank the neighbors of a very distant query, so their number must be bounded.
     if (suspects.size() >= 8 * k + 256) {
       suspects.removeIf(suspect -> suspect.lower > radius);

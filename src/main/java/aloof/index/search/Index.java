@@ -45,9 +45,16 @@ public final class Index {
   final Cells cells;
   final Detours.Widths widths = new Detours.Widths();
   final Supplier<Stretches> stretches = Suppliers.memoize(() -> new Stretches(this));
+  final Splitter splitter;
+
+  /** Itself, or the index of which it is a view. */
+  final Index whole;
+
   private final Base base;
 
-  private Index(Base base, RowRefs pieces, Cells cells) {
+  private Index(Base base, RowRefs pieces, Cells cells, Splitter splitter, @Nullable Index whole) {
+    this.splitter = splitter;
+    this.whole = whole == null ? this : whole;
     this.base = base;
     this.pieces = pieces;
     this.cells = cells;
@@ -65,12 +72,14 @@ public final class Index {
     Base base = revision.base();
     RowRefs pieces = revision.pieces();
     BitSet live = pieces.live();
-    if (last == null || !last.agreesWith(live)) {
-      return new Index(base, pieces, new Cells(base, live, Map.of(), scheduler));
+    boolean agrees = last != null && last.agreesWith(live);
+    if (last != null && agrees && base.hasSegmentsOf(last.base) && last.live.equals(live)) {
+      boolean sameFringe = base.fringe().equals(last.base.fringe());
+      return new Index(base, pieces, last.cells, sameFringe ? last.splitter : new Splitter(), null);
     }
-    boolean same = base.hasSegmentsOf(last.base) && last.live.equals(live);
-    return new Index(
-        base, pieces, same ? last.cells : new Cells(base, live, last.cells.marks(), scheduler));
+    Cells cells =
+        new Cells(base, live, last != null && agrees ? last.cells.marks() : Map.of(), scheduler);
+    return new Index(base, pieces, cells, new Splitter(), null);
   }
 
   /** Whether, of the references in its segments, just its own live ones are among these. */
@@ -95,7 +104,18 @@ public final class Index {
   /** A view without some rows of each piece. It shares the cells, blocks and references. */
   public Index without(Function<Rows, BitSet> hidden, Scheduler scheduler) {
     RowRefs rest = pieces.without(hidden);
-    return new Index(base, rest, new Cells(base, rest.live(), Map.of(), scheduler));
+    return new Index(
+        base, rest, new Cells(base, rest.live(), Map.of(), scheduler), new Splitter(), whole);
+  }
+
+  /** The same with only some of its rows in the cells. */
+  Index with(Cells some) {
+    return new Index(base, pieces, some, new Splitter(), whole);
+  }
+
+  /** Does now what its first large batch of searches would. It takes seconds if it must build. */
+  public void prepare(Scheduler scheduler) {
+    splitter.prepare(this, scheduler);
   }
 
   public Base base() {

@@ -38,6 +38,11 @@ class Nearest {
     add(block, row, upper(square, doubt, error));
   }
 
+  /** The same for a single record. */
+  void offer(int ref, float square, float doubt, float error) {
+    add(ref, upper(square, doubt, error));
+  }
+
   /** The factor covers these three roundings and up to four in {@code error}. */
   static float upper(float square, float doubt, float error) {
     return ((float) Math.sqrt(Math.abs(square + doubt)) + error) * (1 + 0x1p-21f);
@@ -98,6 +103,20 @@ class Nearest {
     }
     size = kept;
     radius = Math.min(radius, limit);
+  }
+
+  /** Once it is sorted: its radius, or else a little beyond its last find. */
+  double farthest() {
+    return radius < Double.POSITIVE_INFINITY ? radius : size == 0 ? 0 : 2.0 * uppers[size - 1];
+  }
+
+  /** How much its finds take off a sum of k such distances, in those. */
+  double worth(double distance) {
+    double sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += Math.max(0, 1 - uppers[i] / distance);
+    }
+    return sum;
   }
 
   /** Keeps exactly the k smallest, in order. */

@@ -3,6 +3,7 @@ package aloof.index.search;
 import static aloof.kernel.Kernel.GROUP;
 
 import aloof.index.build.Detours;
+import aloof.index.build.Fringe;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for neighbors only in the {@link Stretches} chosen for each query, in waves from the most
@@ -46,6 +49,9 @@ final class Prober {
   /** The portions that a core takes between two chances to be cancelled. */
   private static final int PORTIONS_PER_ROUND = 128;
 
+  /** A first batch of this size teaches the {@link ProbeJudge} for the others. */
+  private static final int TRIED_FIRST = 512;
+
   private static final int DIGIT_BITS = 10;
 
   private final Index index;
@@ -71,11 +77,19 @@ final class Prober {
    * @param cells about how many cells' worth of rows to look at
    */
   void probe(List<double[]> points, double[] radii, int k, int cells, Receiver receiver) {
+    // A tight group's rows are found by the planes beside them, and a probe of all cells misses
+    // none.
+    Split split =
+        members || cells >= index.shape.leaves()
+            ? null
+            : index.splitter.get(index, (long) cells * radii.length, scheduler);
     int most = batch(index, k, stretches.wanted(cells));
-    for (int left = Math.ceilDiv(radii.length, most), from = 0, to; left > 0; left--, from = to) {
+    int start = split == null || split.judge.hasTried() ? 0 : Math.min(TRIED_FIRST, radii.length);
+    int batches = Math.ceilDiv(radii.length - start, most);
+    for (int left = batches + Integer.signum(start), from = 0, to; left > 0; left--, from = to) {
       int first = from;
-      to = from + (radii.length - from) / left;
-      new Batch(points.subList(from, to), Arrays.copyOfRange(radii, from, to), k, cells)
+      to = left > batches ? start : from + (radii.length - from) / left;
+      new Batch(split, points.subList(from, to), Arrays.copyOfRange(radii, from, to), k, cells)
           .run((query, found) -> receiver.accept(first + query, found));
     }
   }
@@ -147,35 +161,91 @@ final class Prober {
     /** Each query's stretches by wave. */
     private final int[][][] routes;
 
-    Batch(List<double[]> points, double[] radii, int k, int cells) {
+    private final @Nullable Split split;
+    private final int[] kinds;
+
+    /** What the fringe has for the queries that try both ways. */
+    private final @Nullable Nearest[] trials;
+
+    Batch(@Nullable Split split, List<double[]> points, double[] radii, int k, int cells) {
+      this.split = split;
       this.points = points;
       this.k = k;
       this.cells = cells;
       queries = new Queries(index, radii.length);
       nearest = new Nearest[radii.length];
       routes = new int[radii.length][][];
+      kinds = new int[radii.length];
+      trials = new Nearest[radii.length];
       // Waves only shrink the radii.
       int[] sizes = members ? new int[] {stretches.wanted(cells)} : stretches.waves(cells);
       waves = sizes.length;
+      int[][] nowhere = new int[waves][0];
       deal(
-          Math.ceilDiv(radii.length, GROUP),
+          radii.length,
+          QUERIES,
+          () -> {
+            Detours detours = new Detours(index.base().tree(), index.widths);
+            return q -> {
+              queries.set(q, points.get(q));
+              nearest[q] = new Nearest(k, radii[q]);
+              routes[q] = members ? new int[][] {beside(detours, q, radii[q])} : nowhere;
+            };
+          });
+      work.add(members ? Work.DESCENT * radii.length : 0);
+      int[] tame =
+          IntStream.range(0, members ? 0 : radii.length).filter(q -> !queries.isWild(q)).toArray();
+      int[] chosen = split == null ? tame : probeFringe(split, tame);
+      deal(
+          Math.ceilDiv(chosen.length, GROUP),
           QUERIES / GROUP,
           () -> {
             StretchChooser chooser = new StretchChooser(index, stretches, cells, sizes);
-            Detours detours = new Detours(index.base().tree(), index.widths);
-            return group -> {
-              int to = Math.min(radii.length, (group + 1) * GROUP);
-              for (int q = group * GROUP; q < to; q++) {
-                queries.set(q, points.get(q));
-                nearest[q] = new Nearest(k, radii[q]);
-                if (members) {
-                  routes[q] = new int[][] {beside(detours, q, radii[q])};
-                }
-              }
-              work.add(
-                  members
-                      ? Work.DESCENT * (to - group * GROUP)
-                      : chooser.choose(queries, group * GROUP, to, routes));
+            return group -> work.add(chooser.choose(queries, chosen, group * GROUP, routes));
+          });
+    }
+
+    /** Returns those of the queries that go to the cells. */
+    private int[] probeFringe(Split split, int[] tame) {
+      Fringe fringe = split.fringe;
+      long[] order = new long[tame.length];
+      for (int i = 0; i < tame.length; i++) {
+        int row = tame[i] * index.layout.stride();
+        order[i] = (long) fringe.boxes.forks.tile(fringe.grid, queries.rows, row) << 32 | tame[i];
+      }
+      Arrays.sort(order);
+      double[] depths = new double[queries.count];
+      inOrder(split, order, (probe, q) -> depths[q] = probe.depth(q));
+      // In the caller's order, so that the trials are no neighbors.
+      ProbeJudge.Way[] ways = new ProbeJudge.Way[queries.count];
+      for (int q : tame) {
+        kinds[q] = ProbeJudge.kind(depths[q], nearest[q].radius, fringe.radius, cells);
+        ways[q] = split.judge.way(kinds[q]);
+      }
+      inOrder(
+          split,
+          order,
+          (probe, q) -> {
+            if (ways[q] == ProbeJudge.Way.FRINGE) {
+              probe.probe(q, depths[q], cells, nearest[q]);
+            } else if (ways[q] == ProbeJudge.Way.BOTH) {
+              Nearest trial = new Nearest(k, nearest[q].radius);
+              probe.probe(q, depths[q], cells, trial);
+              trials[q] = trial;
+            }
+          });
+      return IntStream.of(tame).filter(q -> ways[q] != ProbeJudge.Way.FRINGE).toArray();
+    }
+
+    private void inOrder(Split split, long[] order, ObjIntConsumer<FringeProbe> step) {
+      deal(
+          order.length,
+          QUERIES,
+          () -> {
+            FringeProbe probe = new FringeProbe(split, queries);
+            return i -> {
+              step.accept(probe, (int) order[i]);
+              work.add(probe.takeWork());
             };
           });
     }
@@ -205,6 +275,10 @@ final class Prober {
     }
 
     private void report(int q, Receiver receiver) {
+      Nearest trial = trials[q];
+      if (split != null && trial != null) {
+        nearest[q] = split.judge.compare(kinds[q], trial, nearest[q]);
+      }
       if (!queries.isWild(q)) {
         receiver.accept(q, nearest[q].witnesses(index.shape.frame()));
       }

@@ -1,5 +1,7 @@
 package aloof.index.search;
 
+import aloof.index.build.Boxes;
+import aloof.kernel.Tables;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -79,7 +81,8 @@ public final class Search {
     long batch =
         cells > 0
             ? Prober.bytes(index, queries, k, cells)
-            : Math.min(queries, sweepSize()) * Sweeper.queryBytes(stride, k) * scheduler.cores();
+            : Math.min(queries, sweepSize())
+                * (Sweeper.queryBytes(stride, k) * scheduler.cores() + FringeQuery.bytes(stride));
     // Each answer is held as witnesses and as neighbors.
     return batch + 32L * k * queries;
   }
@@ -172,12 +175,23 @@ public final class Search {
   List<List<Neighbor>> sweep(List<Query> part, int k, Scanner.@Nullable Watcher watcher) {
     Queries queries = Queries.of(index, Lists.transform(part, Query::point));
     float[] columns = index.layout.columns(queries.rows, queries.count);
+    Split split =
+        watcher != null
+            ? null
+            : index.splitter.get(index, (long) Splitter.EXACT_CELLS * part.size(), scheduler);
     int workers = Math.clamp(index.records() * part.size() / 4_000_000, 1, scheduler.cores());
     ExactNearest[][] nearest = new ExactNearest[workers][part.size()];
     Sweeper[] sweepers = new Sweeper[workers];
     for (int w = 0; w < workers; w++) {
       Arrays.setAll(nearest[w], q -> new ExactNearest(index, part.get(q), k));
-      sweepers[w] = new Sweeper(index, queries, columns, nearest[w], watcher);
+      for (int q = 0; w > 0 && q < part.size(); q++) {
+        nearest[w][q].radius = nearest[0][q].radius;
+      }
+      if (w == 0 && split != null) {
+        sweepFringe(split, queries, nearest[0], workers);
+      }
+      sweepers[w] =
+          new Sweeper(split == null ? index : split.core, queries, columns, nearest[w], watcher);
     }
     int leaves = index.shape.leaves();
     // A small index has too few cells to deal them out in groups.
@@ -198,6 +212,24 @@ public final class Search {
         answer(part.size(), q -> expect(nearest, q), q -> merge(nearest, q, k));
     new WildSearch(index, scheduler).complete(part, queries, k, found);
     return found;
+  }
+
+  private void sweepFringe(Split split, Queries queries, Nearest[] nearest, int cores) {
+    FringeSweeper[] sweepers = new FringeSweeper[Math.min(cores, queries.count)];
+    scheduler.parallel(
+        sweepers.length,
+        w -> {
+          int from = queries.count * w / sweepers.length;
+          int to = queries.count * (w + 1) / sweepers.length;
+          sweepers[w] = new FringeSweeper(split, queries, nearest, from, to);
+        });
+    for (Boxes part : split.parts) {
+      for (int group = 0; group < part.groups(); group += Tables.ROWS) {
+        int first = group;
+        scheduler.parallel(sweepers.length, w -> sweepers[w].sweep(part, first));
+      }
+    }
+    Arrays.stream(sweepers).forEach(sweeper -> work.add(sweeper.work()));
   }
 
   /** Any worker's radius holds for all, which spares most of their reads. */

@@ -24,6 +24,7 @@ final class StretchChooser {
 
   private final NearCells nearCells;
   private final Shortlist[] bestStretches;
+  private final float[] group;
   private float[] scores = {};
   private int[] scored = {};
 
@@ -34,20 +35,25 @@ final class StretchChooser {
     stride = index.layout.stride();
     cells = (long) BREADTH * depth;
     cosine = (float) Math.min(0.9, DEVIATIONS / Math.sqrt(index.layout.features()));
+    group = index.layout.newRows(Kernel.GROUP);
     nearCells = new NearCells(index);
     bestStretches = new Shortlist[waves.length];
     Arrays.setAll(bestStretches, _ -> new Shortlist());
   }
 
   /**
-   * For up to a {@linkplain Kernel#GROUP group} of queries, writes each one's stretches for each
-   * wave. Returns the {@link Work}.
+   * For up to a {@linkplain Kernel#GROUP group} of some tame queries, writes each one's stretches
+   * for each wave. Returns the {@link Work}.
    */
-  long choose(Queries queries, int from, int to, int[][][] routes) {
+  long choose(Queries queries, int[] numbers, int from, int[][][] routes) {
     long before = nearCells.ranked();
-    int[][] where = nearCells.whereToLook(queries.rows, from, cells);
-    for (int q = from; q < to; q++) {
-      routes[q] = route(queries.isWild(q) ? 0 : score(where[q - from], queries, q));
+    int count = Math.min(Kernel.GROUP, numbers.length - from);
+    for (int j = 0; j < count; j++) {
+      System.arraycopy(queries.rows, numbers[from + j] * stride, group, j * stride, stride);
+    }
+    int[][] where = nearCells.whereToLook(group, 0, cells);
+    for (int j = 0; j < count; j++) {
+      routes[numbers[from + j]] = route(score(where[j], queries, numbers[from + j]));
     }
     return Work.RANKED * (nearCells.ranked() - before);
   }

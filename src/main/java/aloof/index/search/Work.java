@@ -27,6 +27,15 @@ final class Work {
   /** Centering a query on a cell. */
   static final int VISIT = 24;
 
+  /** Filling a query's tables for the fringe. */
+  static final int TABLES = 2000;
+
+  /** A query's sums over a head's boxes, as far as they rule any out. */
+  static final int HEAD = 80;
+
+  /** One stage of a query's sums over a tile. */
+  static final int STAGE = 10;
+
   /** Keeping a row among a query's nearest. */
   static final int OFFER = 100;
 

@@ -134,6 +134,7 @@ final class Upkeep {
         writing.unlessFailing(() -> write(own));
         if (own && mayFetch()) {
           keepResident();
+          writing.unlessFailing(this::prepareSearches);
         }
         deadline.caughtUp();
       }
@@ -228,6 +229,14 @@ final class Upkeep {
       store.keepResident(kept.base(), yielding(() -> !mayFetch()));
       // Nodes that share a machine's memory would otherwise keep its disk busy for good.
       residentAt = start + 10 * (scheduler.nanos() - start);
+    }
+  }
+
+  private void prepareSearches() {
+    Slot.Kept kept = slot.kept();
+    Index last = kept == null ? null : kept.last();
+    if (last != null) {
+      last.prepare(yielding(() -> !mayFetch()));
     }
   }
 

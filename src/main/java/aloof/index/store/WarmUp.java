@@ -94,6 +94,9 @@ final class WarmUp {
       for (int night = 1; night <= NIGHTS; night++) {
         Revision revision = Revision.of(base, night(sample, night), space, scheduler).orElseThrow();
         Index index = Index.of(revision, null, scheduler);
+        if (night > 1) {
+          index.prepare(scheduler);
+        }
         search(index, climb(index));
         base = index.base();
       }

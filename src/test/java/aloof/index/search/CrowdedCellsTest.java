@@ -124,7 +124,7 @@ class CrowdedCellsTest {
     Stretches stretches = new Stretches(index);
     int[][][] routes = new int[1][][];
     new StretchChooser(index, stretches, 2, stretches.waves(2))
-        .choose(Queries.of(index, List.of(coded)), 0, 1, routes);
+        .choose(Queries.of(index, List.of(coded)), new int[] {0}, 0, routes);
     int visits = Arrays.stream(routes[0]).mapToInt(wave -> wave.length).sum();
     assertTrue(visits > 0 && visits <= 2 * stretches.wanted(2), visits + " visits");
   }

@@ -31,41 +31,49 @@ import java.util.stream.Stream;
 
 /**
  * One of 168 nodes, with its pieces and its index in files, and the most isolated of some records
- * of its bank's newest days. The pieces and those records stay in the folder for the next use.
+ * of its bank's newest days. A day has arrived and one has expired since the index was built. The
+ * pieces and those records stay in the folder for the next use.
  */
-final class ProfiledNode {
+public final class ProfiledNode {
   private static final int BANKS = 14;
   private static final int NODES = 12;
   private static final int DAYS = 100;
-  private static final int ISOLATED = 20_000;
+  private static final int ISOLATED = 100_000;
 
-  final Index index;
+  public final Index index;
+  public final List<LiveRows> pieces = new ArrayList<>();
 
   /** The most isolated first. */
-  final List<double[]> isolated;
+  public final List<double[]> isolated;
 
   private final Scheduler scheduler = new ThreadScheduler();
   private final Generator generator;
   private final int records;
   private final List<Rows> newest = new ArrayList<>();
 
-  ProfiledNode(Path folder, String workload, int records) throws IOException {
+  public ProfiledNode(Path folder, String workload, int records) throws IOException {
     this.records = records;
     generator =
         new Generator(Workload.named(workload), 1, (long) BANKS * NODES * records, BANKS, false);
     PieceStore store = new PieceStore(new FileDisk(folder.resolve("pieces")));
     if (store.names().isEmpty()) {
-      scheduler.parallel(DAYS, day -> storeDay(store, day));
+      scheduler.parallel(DAYS + 1, day -> storeDay(store, day));
     }
-    List<LiveRows> pieces = new ArrayList<>();
+    List<LiveRows> before = new ArrayList<>();
     for (PieceName name : store.names()) {
       Piece piece = store.open(name);
       piece.checkResidence();
-      if (name.ticket() == DAYS - 1) {
+      var rows = new LiveRows(piece, new BitSet());
+      if (name.ticket() == DAYS) {
         newest.add(piece);
+      } else {
+        before.add(rows);
       }
-      pieces.add(new LiveRows(piece, new BitSet()));
+      if (name.ticket() > 0) {
+        pieces.add(rows);
+      }
     }
+    before.sort(Comparator.comparing(piece -> piece.rows().name()));
     pieces.sort(Comparator.comparing(piece -> piece.rows().name()));
     Path files = Files.createDirectories(folder.resolve("index"));
     try (Stream<Path> old = Files.list(files)) {
@@ -74,9 +82,9 @@ final class ProfiledNode {
       }
     }
     // Too little heap for the index, which takes 52 bytes a record.
-    index =
-        new IndexStore(new FileDisk(files), new FixedMemory(40L * records), scheduler)
-            .open(new Shard(List.of(0), 1, pieces, Generator.SCHEMA), 1, true);
+    var indexes = new IndexStore(new FileDisk(files), new FixedMemory(40L * records), scheduler);
+    indexes.open(new Shard(List.of(0), 1, before, Generator.SCHEMA), 1, true);
+    index = indexes.open(new Shard(List.of(0), 2, pieces, Generator.SCHEMA), 2, false);
     Path file = folder.resolve("isolated");
     if (!Files.exists(file)) {
       ArrayWriter out = new ArrayWriter();
@@ -87,7 +95,7 @@ final class ProfiledNode {
     isolated = Stream.generate(in::doubles).limit(ISOLATED).toList();
   }
 
-  Selection newestDay() {
+  public Selection newestDay() {
     return Selection.of(
         index,
         piece -> {
@@ -116,20 +124,20 @@ final class ProfiledNode {
     }
   }
 
-  /** Among half as many records as the node holds. */
+  /** Among a third as many records as the node holds. */
   private List<Search.Query> chooseIsolated() {
     List<Search.Query> kept = new ArrayList<>();
     int portions = 50;
-    int portion = records / 2 / portions;
+    int portion = records / 3 / portions;
     for (int p = 0; p < portions; p++) {
       List<Search.Query> some =
           IntStream.range(p * portion, (p + 1) * portion)
               .parallel()
               .mapToObj(this::stranger)
               .toList();
-      kept.addAll(mostIsolated(some, 2, 4 * ISOLATED / portions));
+      kept.addAll(mostIsolated(some, 2, 2 * ISOLATED / portions));
     }
-    return mostIsolated(kept, 64, ISOLATED);
+    return mostIsolated(kept, 32, ISOLATED);
   }
 
   /** One of the newest records of the bank's other nodes. */
