@@ -61,6 +61,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
@@ -117,6 +118,9 @@ final class MemoryConsortium implements Banks {
 
   /** The numbers of the nodes that are dead in every bank. */
   final Set<String> down = ConcurrentHashMap.newKeySet();
+
+  /** Those that count as up, and whose replies never come. */
+  final Set<String> paused = ConcurrentHashMap.newKeySet();
 
   Supplier<Planner> planners = MeasuredPlanner::new;
 
@@ -189,6 +193,12 @@ final class MemoryConsortium implements Banks {
 
   /** With this many nodes in each bank. */
   MemoryConsortium(Schema schema, List<Integer> sizes, Scheduler scheduler) {
+    this(schema, sizes, scheduler, _ -> scheduler);
+  }
+
+  /** With a scheduler for the nodes of each number. */
+  MemoryConsortium(
+      Schema schema, List<Integer> sizes, Scheduler scheduler, IntFunction<Scheduler> hosts) {
     this.schema = schema;
     this.scheduler = scheduler;
 
@@ -208,9 +218,10 @@ final class MemoryConsortium implements Banks {
                 new ProofStore("", null, proofHolders, scheduler),
                 machines,
                 () -> planners.get());
-        solvers.add(new NodeSolver(parts, scheduler));
+        Scheduler host = hosts.apply(n);
+        solvers.add(new NodeSolver(parts, host));
         int node = n;
-        restarts.put(List.of(b, n), () -> solvers.set(node, new NodeSolver(parts, scheduler)));
+        restarts.put(List.of(b, n), () -> solvers.set(node, new NodeSolver(parts, host)));
       }
       ownLists.add(OwnLists.inMemory());
       String name = Generator.bankName(b);
@@ -289,7 +300,7 @@ final class MemoryConsortium implements Banks {
         }
 
         openCalls.incrementAndGet();
-        return scheduler.fork(
+        CompletableFuture<ShardReply> work = scheduler.fork(
             "node",
             () -> {
               try {
@@ -303,6 +314,7 @@ final class MemoryConsortium implements Banks {
                 openCalls.decrementAndGet();
               }
             });
+        return work.thenCompose(reply -> paused.contains(node) ? new CompletableFuture<>() : work);
       }
     };
   }

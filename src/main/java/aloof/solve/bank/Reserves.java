@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import java.util.concurrent.Future;
  * threads.
  */
 final class Reserves implements Shards.Relief {
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
+
   /** The second holders prepare for a node that is silent this long. */
   private static final Duration DOUBT = Duration.ofSeconds(1);
 
@@ -85,8 +88,17 @@ final class Reserves implements Shards.Relief {
 
   /** If very many look troubled the cause is overload, and more indexes would only add to it. */
   private synchronized boolean admit(int section) {
-    if (prepared.size() < Math.max(2, view.shards().count() / 3)) {
-      prepared.add(section);
+    if (prepared.size() < Math.max(2, view.shards().count() / 3) && prepared.add(section)) {
+      String node = view.shards().first(section).node();
+      LOG.log(
+          System.Logger.Level.INFO,
+          isAway(node, DOUBT)
+              ? "The second holders get ready for " + node + ", which doesn't answer in time."
+              : String.format(
+                  Locale.ROOT,
+                  "The second holders get ready for %s, which takes %.1f times as long as most.",
+                  node,
+                  laggards.lag(node)));
     }
     return prepared.contains(section);
   }
