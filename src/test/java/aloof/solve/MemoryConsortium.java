@@ -300,20 +300,21 @@ final class MemoryConsortium implements Banks {
         }
 
         openCalls.incrementAndGet();
-        CompletableFuture<ShardReply> work = scheduler.fork(
-            "node",
-            () -> {
-              try {
-                ShardReply reply =
-                    solvers.get(Integer.parseInt(node)).handle(meddler.apply(request));
-                nodeCalls.increment();
-                nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
-                answered.accept(request);
-                return garbler.apply(reply);
-              } finally {
-                openCalls.decrementAndGet();
-              }
-            });
+        CompletableFuture<ShardReply> work =
+            scheduler.fork(
+                "node",
+                () -> {
+                  try {
+                    ShardReply reply =
+                        solvers.get(Integer.parseInt(node)).handle(meddler.apply(request));
+                    nodeCalls.increment();
+                    nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
+                    answered.accept(request);
+                    return garbler.apply(reply);
+                  } finally {
+                    openCalls.decrementAndGet();
+                  }
+                });
         return work.thenCompose(reply -> paused.contains(node) ? new CompletableFuture<>() : work);
       }
     };

@@ -23,7 +23,9 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** A bank of six beside one of two, in simulated time. Its node 3 is in trouble, and 4 is second. */
+/**
+ * A bank of six beside one of two, in simulated time. Its node 3 is in trouble, and 4 is second.
+ */
 class SlowAndLostNodesTest {
   private static final int K = 5;
   private static final int TOP = 200;
@@ -41,7 +43,7 @@ class SlowAndLostNodesTest {
       consortium = new MemoryConsortium(Generator.SCHEMA, List.of(6, 2), clock, this::machine);
       consortium.waves = true;
       consortium.cap = Long.MAX_VALUE;
-      consortium.generate(new Generator(Workload.named("cards"), 8, 6000, 2, false));
+      consortium.generate(new Generator(Workload.named("cards"), 8, 3000, 2, false));
       consortium.watcher = (_, request) -> requests.add(request);
       expected = SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, K).subList(0, TOP);
     }
@@ -65,10 +67,13 @@ class SlowAndLostNodesTest {
     }
 
     Duration run() {
+      return run(Question.newBuilder());
+    }
+
+    Duration run(Question.Builder question) {
       requests.clear();
       long start = clock.nanos();
-      assertEquals(
-          expected, consortium.run(Question.newBuilder().setTop(TOP).setNeighbors(K)).list());
+      assertEquals(expected, consortium.run(question.setTop(TOP).setNeighbors(K)).list());
       return Duration.ofNanos(clock.nanos() - start);
     }
 
@@ -105,6 +110,7 @@ class SlowAndLostNodesTest {
           var _ = night.run();
           var _ = night.run();
           assertTrue(night.sharedAnExactSearch());
+          var _ = night.run(Question.newBuilder().setCold(true));
           // Only a lent probe leaves no room for the record itself.
           assertTrue(
               night.saw(

@@ -13,7 +13,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /**
  * Has a troubled section's second holders open the indexes that they keep of its partitions. They
@@ -39,9 +41,12 @@ final class Reserves implements Shards.Relief {
     }
   }
 
+  private record Overdue(Set<Integer> sections, long since) {}
+
   private final BankView view;
   private final Laggards laggards;
   private final Silence silence;
+  private final List<Overdue> overdue = new CopyOnWriteArrayList<>();
 
   // Guarded by this. The shards call here under their own lock, so nothing here takes that.
   private final Map<List<Integer>, Reserve> byGroup = new HashMap<>();
@@ -62,10 +67,12 @@ final class Reserves implements Shards.Relief {
     if (!isTimeToLook()) {
       return;
     }
+    silence.listenOn();
     Set<String> slowest = laggards.slowest(shards.count());
     for (int section = 0; section < shards.count(); section++) {
       String node = shards.first(section).node();
-      if ((slowest.contains(node) || isAway(node, DOUBT)) && admit(section)) {
+      if ((slowest.contains(node) || isAway(node, DOUBT) || isOverdue(section, Silence.PERIOD))
+          && admit(section)) {
         shards.groups(section).forEach(group -> prepare(group, node));
       }
     }
@@ -92,7 +99,7 @@ final class Reserves implements Shards.Relief {
       String node = view.shards().first(section).node();
       LOG.log(
           System.Logger.Level.INFO,
-          isAway(node, DOUBT)
+          !laggards.slowest(view.shards().count()).contains(node)
               ? "The second holders get ready for " + node + ", which doesn't answer in time."
               : String.format(
                   Locale.ROOT,
@@ -132,7 +139,26 @@ final class Reserves implements Shards.Relief {
 
   @Override
   public boolean replaces(int section) {
-    return isAway(view.shards().first(section).node(), SILENT) && !helpers(section).isEmpty();
+    return (isAway(view.shards().first(section).node(), SILENT) || isOverdue(section, DOUBT))
+        && !helpers(section).isEmpty();
+  }
+
+  /** Runs a wait for some sections that the tree has given up on, so it has been long already. */
+  <T> T whileOverdue(Set<Integer> sections, Supplier<T> wait) {
+    var entry = new Overdue(sections, view.scheduler().nanos());
+    overdue.add(entry);
+    try {
+      return wait.get();
+    } finally {
+      overdue.remove(entry);
+    }
+  }
+
+  /** It may only have been cut off from a fork, and then it answers the gateway soon. */
+  private boolean isOverdue(int section, Duration time) {
+    long now = view.scheduler().nanos();
+    return overdue.stream()
+        .anyMatch(one -> one.sections.contains(section) && now - one.since >= time.toNanos());
   }
 
   /** One for each of the section's groups, or none unless all are ready and well. */

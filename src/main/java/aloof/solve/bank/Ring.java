@@ -57,6 +57,7 @@ final class Ring {
   private final BankView view;
   private final long term;
   private final Laggards laggards;
+  private final Silence silence;
   private final Reserves reserves;
   private final Spread spread;
   private final AtomicInteger turn = new AtomicInteger();
@@ -74,7 +75,7 @@ final class Ring {
     this.laggards = laggards;
     this.view = view;
     this.term = term;
-    var silence = new Silence(view.machines(), view.scheduler());
+    silence = new Silence(view.machines(), view.scheduler());
     spread = new Spread(view.machines(), silence, view.scheduler());
     reserves = new Reserves(view, laggards, silence);
     view.shards().relyOn(reserves);
@@ -223,7 +224,9 @@ final class Ring {
     ShardReply all = reached;
     if (!missed.isEmpty()) {
       List<ShardReply> replies = new ArrayList<>(List.of(reached));
-      ask(missed::contains, _ -> step.clone()).forEach(replies::addAll);
+      reserves
+          .whileOverdue(missed, () -> ask(missed::contains, _ -> step.clone()))
+          .forEach(replies::addAll);
       all = Spread.merge(request, replies);
     }
     synchronized (this) {
@@ -259,6 +262,11 @@ final class Ring {
                 .addAllMissed(
                     Lists.transform(byHealth.getOrDefault(false, List.of()), Section::getNumber));
         ShardReply reached = Nodes.reply(reply, view.scheduler());
+        fit.stream()
+            .filter(
+                section ->
+                    !section.getLagging() && reached.getMissedList().contains(section.getNumber()))
+            .forEach(section -> silence.listen(node(section)));
         if (request.hasSearch()) {
           observe(reached.getWaitsMap());
         }
@@ -299,7 +307,11 @@ final class Ring {
 
   /** Each query's nearest k + 1 squares within its radius, over all partitions. */
   List<double[]> exact(List<Search.Query> queries) {
-    return search(queries, view.search().exhaustive(), this::everywhere).lists;
+    return search(
+            queries,
+            view.search().exhaustive(),
+            step -> everywhere(step.setSerial(view.scheduler().randomLong())))
+        .lists;
   }
 
   /** Has the nodes keep the witnesses of some claims, as a search of this kind finds them. */

@@ -58,6 +58,11 @@ public final class Silence {
     }
   }
 
+  /** Goes on listening to those that owe an answer. */
+  public void listenOn() {
+    pings.values().forEach(Ping::listen);
+  }
+
   /** Whether a node has been listened to in vain for this long, and still hasn't answered. */
   public boolean lasts(String node, Duration time) {
     Ping last = pings.get(node);

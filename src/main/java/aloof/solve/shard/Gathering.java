@@ -32,7 +32,7 @@ final class Gathering {
   /** The same for an exact search, whose caller then lets the stand-ins race that leaf. */
   private static final double EXACT_LAG = 3;
 
-  private static final Duration EXACT_SLACK = Duration.ofSeconds(5);
+  private static final Duration EXACT_SLACK = Duration.ofSeconds(3);
 
   /** For each level of a probe's branch, beside three times the first leaf's time. */
   private static final Duration LAST_SLACK = Duration.ofSeconds(2);

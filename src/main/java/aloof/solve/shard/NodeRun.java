@@ -57,6 +57,7 @@ final class NodeRun {
   private final Schema schema;
   private final Nodes nodes;
   private final Spread spread;
+  private final Repeats repeats;
   private final Planner planner;
   private final Heap heap;
   private final Marks marks;
@@ -81,6 +82,7 @@ final class NodeRun {
     this.schema = schema;
     this.nodes = nodes;
     spread = new Spread(nodes, scheduler);
+    repeats = new Repeats(scheduler);
     planner = parts.planners().get();
     this.scheduler = scheduler;
   }
@@ -128,10 +130,16 @@ final class NodeRun {
     if (request.getPrepare() && !parts.indexes().keeps(request.getPartitionsList(), schema)) {
       return ShardReply.getDefaultInstance();
     }
-    return onShard(
+    return repeats.answer(
         request,
-        request.getPartitionsList(),
-        shard -> request.hasLift() ? shard.lift(request, prober(request)) : shard.handle(request));
+        () ->
+            onShard(
+                request,
+                request.getPartitionsList(),
+                shard ->
+                    request.hasLift()
+                        ? shard.lift(request, prober(request))
+                        : shard.handle(request)));
   }
 
   /**

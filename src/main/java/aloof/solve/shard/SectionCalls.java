@@ -104,6 +104,7 @@ record SectionCalls(
   private static ShardRequest.Builder only(
       ShardRequest step, List<Search.Query> queries, IntPredicate chosen) {
     return step.toBuilder()
+        .clearSerial()
         .setSearch(
             Codec.search(
                 IntStream.range(0, queries.size()).filter(chosen).mapToObj(queries::get).toList(),
