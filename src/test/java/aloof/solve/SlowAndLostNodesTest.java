@@ -105,7 +105,7 @@ class SlowAndLostNodesTest {
     night(
         night -> {
           var _ = night.withSecondIndex().run();
-          assertFalse(night.saw(ShardRequest::getPrepare));
+          assertFalse(night.saw(ShardRequest::hasPrepare));
           night.slowdown = 2;
           var _ = night.run();
           var _ = night.run();
@@ -127,7 +127,7 @@ class SlowAndLostNodesTest {
           night.slowdown = 2;
           var _ = night.run();
           var _ = night.run();
-          assertTrue(night.saw(ShardRequest::getPrepare));
+          assertTrue(night.saw(ShardRequest::hasPrepare));
           assertFalse(night.sharedAnExactSearch());
         });
   }
@@ -143,9 +143,33 @@ class SlowAndLostNodesTest {
               (request, _) -> checks.addAndGet(request.getConfirm().getLast() ? 1 : 0);
           night.pauseInMidRun();
           Duration struck = night.run();
-          assertTrue(struck.minus(usual).compareTo(ofSeconds(5)) < 0, usual + ", " + struck);
+          assertTrue(struck.minus(usual).compareTo(ofSeconds(6)) < 0, usual + ", " + struck);
           assertTrue(night.saw(request -> request.hasConfirm() && request.getSpanCount() == 0));
           assertEquals(2, checks.get(), "one for each bank");
+        });
+  }
+
+  @Test
+  void aNodeThatComesBackTakesItsSectionBack() {
+    night(
+        night -> {
+          var _ = night.run();
+          night.consortium.down.add("3");
+          night.consortium.answered =
+              request -> {
+                if (request.getLift().getBeam() > 0) {
+                  night.consortium.down.clear();
+                }
+              };
+          var _ = night.run();
+          List<String> holders =
+              night.requests.stream()
+                  .flatMap(request -> request.getSpanList().stream())
+                  .filter(section -> section.getNumber() == 3)
+                  .map(section -> section.getHolders(0).getNode())
+                  .toList();
+          assertTrue(night.saw(request -> request.hasPrepare() && !request.getHelping()));
+          assertEquals("3", holders.getLast());
         });
   }
 }

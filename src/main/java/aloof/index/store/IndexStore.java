@@ -120,6 +120,15 @@ public final class IndexStore {
     return kept != null && kept.serves(schema) && kept.base().isSound();
   }
 
+  /** Whether the memory can hold what it keeps of these lists of partitions. */
+  public boolean fitTogether(Set<List<Integer>> shards) {
+    return fits(
+        shards.stream()
+            .flatMap(partitions -> Stream.ofNullable(slot(partitions).kept()))
+            .mapToLong(kept -> kept.base().bytes())
+            .sum());
+  }
+
   /** The same for a run beside the schedule, which displaces nothing that the night leans on. */
   public Index openAside(Shard shard, long run, boolean cold) {
     return cold ? temporaryFor(run).open(shard, run, true) : open(shard, run, false, true);

@@ -1,5 +1,6 @@
 package aloof.solve.bank;
 
+import aloof.proto.Prepare;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.bank.Shards.Shard;
@@ -9,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,22 +20,29 @@ import java.util.function.Supplier;
 /**
  * Has a troubled section's second holders open the indexes that they keep of its partitions. They
  * build none for this, so a false alarm is cheap and needs little waiting. Nobody waits for them
- * either: they get work only once they are ready, and only if the trouble has lasted. Safe for many
- * threads.
+ * either: they get work only once they are ready, and only while the trouble lasts.
+ *
+ * <p>An index that pushes a node's own out of memory makes it four times as slow. So such a one is
+ * opened only for a node that is away, and never for one that lags. Safe for many threads.
  */
 final class Reserves implements Shards.Relief {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
 
-  /** The second holders prepare for a node that is silent this long. */
+  /** Second holders that have the room get ready for a node that is silent this long. */
   private static final Duration DOUBT = Duration.ofSeconds(1);
 
-  /** They stand in for it from here on, for the rest of the run. */
+  /** From here on it is away. */
   private static final Duration SILENT = Duration.ofSeconds(2);
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(2);
 
-  private record Reserve(Shard shard, CompletableFuture<ShardReply> reply, long askedAt) {
+  /** A node that opens its shard but can't search it would otherwise come back for ever. */
+  private static final int MOST_RETURNS = 3;
+
+  /** A shard that has been asked to open. */
+  private record Opening(
+      Shard shard, boolean ifRoom, CompletableFuture<ShardReply> reply, long askedAt) {
     boolean isReady() {
       return reply.state() == Future.State.SUCCESS && reply.resultNow().getPrepared();
     }
@@ -49,8 +56,10 @@ final class Reserves implements Shards.Relief {
   private final List<Overdue> overdue = new CopyOnWriteArrayList<>();
 
   // Guarded by this. The shards call here under their own lock, so nothing here takes that.
-  private final Map<List<Integer>, Reserve> byGroup = new HashMap<>();
-  private final Set<Integer> prepared = new HashSet<>();
+  private final Map<List<Integer>, Opening> byGroup = new HashMap<>();
+  private final Map<Integer, Opening> returning = new HashMap<>();
+  private final Map<Integer, Integer> returns = new HashMap<>();
+  private final Set<Integer> admitted = new HashSet<>();
   private long lookedAt;
 
   Reserves(BankView view, Laggards laggards, Silence silence) {
@@ -61,85 +70,86 @@ final class Reserves implements Shards.Relief {
   }
 
   @Override
-  public void watch(Collection<Integer> late) {
+  public synchronized void watch(Collection<Integer> late) {
     Shards shards = view.shards();
     late.forEach(section -> silence.listen(shards.first(section).node()));
-    if (!isTimeToLook()) {
+    long now = view.scheduler().nanos();
+    // A cold run may use no stored index, and a replaced gateway should add no work.
+    if (now - lookedAt < BETWEEN_LOOKS.toNanos()
+        || shards.isCold()
+        || view.machines().term() == 0) {
       return;
     }
+    lookedAt = now;
     silence.listenOn();
     Set<String> slowest = laggards.slowest(shards.count());
     for (int section = 0; section < shards.count(); section++) {
       String node = shards.first(section).node();
-      if ((slowest.contains(node) || isAway(node, DOUBT) || isOverdue(section, Silence.PERIOD))
-          && admit(section)) {
-        shards.groups(section).forEach(group -> prepare(group, node));
+      boolean away = isAway(node);
+      boolean troubled =
+          away
+              || slowest.contains(node)
+              || silence.lasts(node, DOUBT)
+              || isOverdue(section, Silence.PERIOD);
+      if (troubled && admit(section, away)) {
+        shards.groups(section).forEach(group -> prepare(group, node, !away));
       }
     }
   }
 
-  /** A cold run may use no stored index, and a replaced gateway should add no work. */
-  private synchronized boolean isTimeToLook() {
-    long now = view.scheduler().nanos();
-    if (now - lookedAt < BETWEEN_LOOKS.toNanos()) {
-      return false;
-    }
-    lookedAt = now;
-    return !view.shards().isCold() && view.machines().term() != 0;
-  }
-
-  private boolean isAway(String node, Duration silent) {
+  private boolean isAway(String node) {
     Machines machines = view.machines();
-    return !machines.isUp(node) || machines.isSlow(node) || silence.lasts(node, silent);
+    return !machines.isUp(node) || machines.isSlow(node) || silence.lasts(node, SILENT);
   }
 
   /** If very many look troubled the cause is overload, and more indexes would only add to it. */
-  private synchronized boolean admit(int section) {
-    if (prepared.size() < Math.max(2, view.shards().count() / 3) && prepared.add(section)) {
+  private boolean admit(int section, boolean away) {
+    int most = Math.max(1, view.shards().count() / 3) + (away ? 1 : 0);
+    if (admitted.size() < most && admitted.add(section)) {
       String node = view.shards().first(section).node();
       LOG.log(
           System.Logger.Level.INFO,
-          !laggards.slowest(view.shards().count()).contains(node)
-              ? "The second holders get ready for " + node + ", which doesn't answer in time."
-              : String.format(
-                  Locale.ROOT,
-                  "The second holders get ready for %s, which takes %.1f times as long as most.",
-                  node,
-                  laggards.lag(node)));
+          "The second holders get ready for "
+              + node
+              + (away ? ", which is away." : ", which lags."));
     }
-    return prepared.contains(section);
+    return admitted.contains(section);
   }
 
-  private synchronized void prepare(List<Integer> group, String first) {
-    long now = view.scheduler().nanos();
-    Reserve last = byGroup.get(group);
-    if (last != null
-        && !(last.reply.isCompletedExceptionally()
-            && now - last.askedAt >= BETWEEN_TRIES.toNanos())) {
-      return;
+  private void prepare(List<Integer> group, String first, boolean ifRoom) {
+    Opening last = byGroup.get(group);
+    boolean declined = last != null && last.reply.isDone() && !last.isReady();
+    if (last == null || isWorthRepeating(last) || (declined && last.ifRoom && !ifRoom)) {
+      view.machines().holders(group.getFirst()).stream()
+          .filter(node -> !node.equals(first))
+          .findFirst()
+          .filter(view.machines()::isUp)
+          .ifPresent(node -> byGroup.put(group, open(new Shard(node, group), true, ifRoom)));
     }
+  }
+
+  private boolean isWorthRepeating(Opening last) {
+    return last.reply.isCompletedExceptionally()
+        && view.scheduler().nanos() - last.askedAt >= BETWEEN_TRIES.toNanos();
+  }
+
+  private Opening open(Shard shard, boolean helping, boolean ifRoom) {
+    var step = ShardRequest.newBuilder().setPrepare(Prepare.newBuilder().setIfRoom(ifRoom));
     ShardRequest request =
-        view.shards()
-            .header(ShardRequest.newBuilder().setPrepare(true).setHelping(true))
-            .addAllPartitions(group)
-            .build();
-    view.machines().holders(group.getFirst()).stream()
-        .filter(node -> !node.equals(first))
-        .findFirst()
-        .filter(view.machines()::isUp)
-        .map(node -> new Reserve(new Shard(node, group), view.machines().call(node, request), now))
-        .ifPresent(reserve -> byGroup.put(group, reserve));
+        view.shards().header(step).setHelping(helping).addAllPartitions(shard.partitions()).build();
+    return new Opening(
+        shard, ifRoom, view.machines().call(shard.node(), request), view.scheduler().nanos());
   }
 
   @Override
   public synchronized boolean isReady(Shard shard) {
-    Reserve reserve = byGroup.get(shard.partitions());
-    return reserve != null && reserve.shard.equals(shard) && reserve.isReady();
+    Opening opening = byGroup.get(shard.partitions());
+    return opening != null && opening.shard.equals(shard) && opening.isReady();
   }
 
   @Override
   public boolean replaces(int section) {
-    return (isAway(view.shards().first(section).node(), SILENT) || isOverdue(section, DOUBT))
+    return (isAway(view.shards().first(section).node()) || isOverdue(section, DOUBT))
         && !helpers(section).isEmpty();
   }
 
@@ -167,10 +177,27 @@ final class Reserves implements Shards.Relief {
     List<Shard> ready =
         groups.stream()
             .map(byGroup::get)
-            .filter(reserve -> reserve != null && reserve.isReady())
-            .map(Reserve::shard)
-            .filter(shard -> !isAway(shard.node(), SILENT))
+            .filter(opening -> opening != null && opening.isReady())
+            .map(Opening::shard)
+            .filter(shard -> !isAway(shard.node()))
             .toList();
     return ready.size() == groups.size() ? ready : List.of();
+  }
+
+  /** Whether a replaced node is well again and has opened its shard. It says so once a return. */
+  synchronized boolean isBack(int section) {
+    Shard first = view.shards().first(section);
+    if (isAway(first.node()) || returns.getOrDefault(section, 0) >= MOST_RETURNS) {
+      return false;
+    }
+    Opening last = returning.get(section);
+    if (last == null || isWorthRepeating(last)) {
+      returning.put(section, open(first, false, false));
+    } else if (last.isReady()) {
+      returning.remove(section);
+      returns.merge(section, 1, Integer::sum);
+      return true;
+    }
+    return false;
   }
 }

@@ -114,14 +114,7 @@ final class Ring {
     }
     // With this share it takes as long as the median node, which in a small bank is a helper.
     var eased = section.toBuilder().setLagging(true).setKept(1 / laggards.lag(node(section)));
-    reserves
-        .helpers(section.getNumber())
-        .forEach(
-            shard ->
-                eased
-                    .addHelpersBuilder()
-                    .setNode(shard.node())
-                    .addAllPartitions(shard.partitions()));
+    reserves.helpers(section.getNumber()).forEach(shard -> eased.addHelpers(holder(shard)));
     return eased.build();
   }
 
@@ -144,10 +137,7 @@ final class Ring {
           var section = Section.newBuilder().setNumber(number);
           records[number] = 0;
           for (Shards.Reply reply : all.get(number)) {
-            section
-                .addHoldersBuilder()
-                .setNode(reply.shard().node())
-                .addAllPartitions(reply.shard().partitions());
+            section.addHolders(holder(reply.shard()));
             records[number] += reply.message().getRecords();
           }
           sections.set(number, section.build());
@@ -208,6 +198,29 @@ final class Ring {
       throw new Unavailable("This member no longer leads the bank.");
     }
     reserves.watch(List.of());
+    restore();
+  }
+
+  /**
+   * Stand-ins have thinner indexes and their own work, so a section goes back as soon as it can.
+   */
+  private synchronized void restore() {
+    for (int number = 0; number < size(); number++) {
+      Section section = sections.get(number);
+      if (section.getHoldersCount() > 0 && !isWhole(section) && reserves.isBack(number)) {
+        view.shards().restore(number);
+        var whole =
+            section.toBuilder().clearHolders().addHolders(holder(view.shards().first(number)));
+        sections.set(number, whole.build());
+      }
+    }
+  }
+
+  private static Section.Holder holder(Shards.Shard shard) {
+    return Section.Holder.newBuilder()
+        .setNode(shard.node())
+        .addAllPartitions(shard.partitions())
+        .build();
   }
 
   /** The section whose node spreads the next step that may begin anywhere. */

@@ -151,6 +151,11 @@ final class Shards implements Sections {
     return groups.get(section);
   }
 
+  /** Asks a section's first choice again. Its own bounds hold whatever the stand-ins have done. */
+  synchronized void restore(int section) {
+    sections.get(section).whole = first(section);
+  }
+
   boolean isCold() {
     return question.getCold();
   }

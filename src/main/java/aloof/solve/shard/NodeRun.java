@@ -26,8 +26,10 @@ import aloof.solve.region.Region;
 import aloof.timeline.Marks;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -127,7 +129,7 @@ final class NodeRun {
                   schema,
                   scheduler));
     }
-    if (request.getPrepare() && !parts.indexes().keeps(request.getPartitionsList(), schema)) {
+    if (request.hasPrepare() && !isPreparable(request)) {
       return ShardReply.getDefaultInstance();
     }
     return repeats.answer(
@@ -140,6 +142,15 @@ final class NodeRun {
                     request.hasLift()
                         ? shard.lift(request, prober(request))
                         : shard.handle(request)));
+  }
+
+  private boolean isPreparable(ShardRequest request) {
+    Set<List<Integer>> open = new HashSet<>(List.of(request.getPartitionsList()));
+    synchronized (this) {
+      shards.keySet().forEach(key -> open.add(key.partitions));
+    }
+    return parts.indexes().keeps(request.getPartitionsList(), schema)
+        && (!request.getPrepare().getIfRoom() || parts.indexes().fitTogether(open));
   }
 
   /**

@@ -34,22 +34,22 @@ final class Repeats {
     var own = new CompletableFuture<ShardReply>();
     CompletableFuture<ShardReply> first;
     synchronized (this) {
+      latest.values().removeIf(CompletableFuture::isCompletedExceptionally);
       first =
-          latest.merge(
-              new Key(request.getSerial(), List.copyOf(request.getPartitionsList())),
-              own,
-              (old, _) -> old.isCompletedExceptionally() ? own : old);
+          latest.putIfAbsent(
+              new Key(request.getSerial(), List.copyOf(request.getPartitionsList())), own);
     }
-    if (first.equals(own)) {
-      try {
-        own.complete(search.get());
-      } catch (RuntimeException | Error e) {
-        own.completeExceptionally(e);
-        throw e;
-      }
-      trim();
+    if (first != null) {
+      return scheduler.join(first);
     }
-    return scheduler.join(first);
+    try {
+      own.complete(search.get());
+    } catch (RuntimeException | Error e) {
+      own.completeExceptionally(e);
+      throw e;
+    }
+    trim();
+    return own.resultNow();
   }
 
   private synchronized void trim() {
