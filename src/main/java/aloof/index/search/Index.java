@@ -3,9 +3,12 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.index.build.Base;
+import aloof.index.build.Blocks;
 import aloof.index.build.Detours;
+import aloof.index.build.Expiring;
 import aloof.index.build.Revision;
 import aloof.index.build.RowRefs;
+import aloof.index.build.Segment;
 import aloof.index.build.Shape;
 import aloof.index.build.Trainer;
 import aloof.index.build.Workspace;
@@ -69,6 +72,12 @@ public final class Index {
    * @param last an index whose masks serve again if records have only arrived since
    */
   public static Index of(Revision revision, @Nullable Index last, Scheduler scheduler) {
+    return of(revision, last, null, scheduler);
+  }
+
+  /** The same, and quicker after an expiry that was foreseen. */
+  public static Index of(
+      Revision revision, @Nullable Index last, @Nullable Expiring expiring, Scheduler scheduler) {
     Base base = revision.base();
     RowRefs pieces = revision.pieces();
     BitSet live = pieces.live();
@@ -77,8 +86,11 @@ public final class Index {
       boolean sameFringe = base.fringe().equals(last.base.fringe());
       return new Index(base, pieces, last.cells, sameFringe ? last.splitter : new Splitter(), null);
     }
-    Cells cells =
-        new Cells(base, live, last != null && agrees ? last.cells.marks() : Map.of(), scheduler);
+    Map<Blocks, Segment.Marks> known =
+        last != null && agrees
+            ? last.cells.marks()
+            : expiring == null ? Map.of() : expiring.marks(base, live, scheduler);
+    Cells cells = new Cells(base, live, known, scheduler);
     return new Index(base, pieces, cells, new Splitter(), null);
   }
 

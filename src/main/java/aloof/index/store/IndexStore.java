@@ -2,6 +2,7 @@ package aloof.index.store;
 
 import aloof.index.build.Base;
 import aloof.index.build.Blocks;
+import aloof.index.build.Expiring;
 import aloof.index.build.Revision;
 import aloof.index.build.Workspace;
 import aloof.index.search.Index;
@@ -161,7 +162,7 @@ public final class IndexStore {
                     () ->
                         slot.passing(run)
                             .filter(_ -> !cold)
-                            .flatMap(other -> moved(other, shard))
+                            .flatMap(other -> moved(other, null, shard))
                             .or(() -> reuse(slot, shard, cold ? run : 0))
                             .orElseGet(() -> build(slot, shard, cold, aside)));
             Slot.Kept kept = slot.kept();
@@ -200,17 +201,19 @@ public final class IndexStore {
       return Optional.empty();
     }
     prepare(kept.base());
-    Optional<Index> index = moved(kept, shard);
+    Optional<Index> index = moved(kept, slot.expiring(), shard);
     if (index.isPresent() && shard.position() >= kept.position()) {
       slot.keep(new Slot.Kept(index.get().base(), index.get(), shard, kept.builtIn()));
     }
     return index;
   }
 
-  private Optional<Index> moved(Slot.Kept kept, Shard shard) {
+  private Optional<Index> moved(Slot.Kept kept, @Nullable Expiring expiring, Shard shard) {
     return unlessDamaged(
         kept,
-        () -> move(kept, shard, scheduler).map(moved -> Index.of(moved, kept.last(), scheduler)));
+        () ->
+            move(kept, shard, scheduler)
+                .map(moved -> Index.of(moved, kept.last(), expiring, scheduler)));
   }
 
   /**

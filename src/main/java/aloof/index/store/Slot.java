@@ -2,6 +2,7 @@ package aloof.index.store;
 
 import aloof.index.build.Base;
 import aloof.index.build.Blocks;
+import aloof.index.build.Expiring;
 import aloof.index.search.Index;
 import aloof.model.Schema;
 import aloof.task.Scheduler;
@@ -61,6 +62,7 @@ final class Slot {
   private final Memory memory;
   private final Scheduler scheduler;
   private @Nullable Passing passing;
+  private @Nullable Expiring expiring;
   private @Nullable Kept kept;
   private @Nullable StoredIndex stored;
   private boolean loaded;
@@ -118,6 +120,15 @@ final class Slot {
     kept = null;
     store(null);
     return given;
+  }
+
+  synchronized @Nullable Expiring expiring() {
+    return expiring;
+  }
+
+  /** It is kept only as long as the segments that it knows. */
+  synchronized void expect(@Nullable Expiring next) {
+    expiring = next != null && kept != null && next.isOf(kept.base) ? next : null;
   }
 
   synchronized void pass(long run, Kept index) {
@@ -179,6 +190,7 @@ final class Slot {
     kept = nextKept;
     stored = nextStored;
     compared = null;
+    expect(expiring);
   }
 
   /** Whether a restart would find the kept base. */

@@ -5,6 +5,7 @@ import aloof.chore.GaveWay;
 import aloof.chore.Stage;
 import aloof.chore.Yielding;
 import aloof.index.build.Base;
+import aloof.index.build.Expiring;
 import aloof.index.build.Revision;
 import aloof.index.build.Segment;
 import aloof.index.search.Index;
@@ -79,6 +80,9 @@ final class Upkeep {
 
   private boolean preloaded;
 
+  /** Whether the slot knows where the next expiry lies. */
+  private boolean foreseen;
+
   // The Revision.backlog of the kept base, and the least since it was tidied.
   private double backlog;
   private double tidiedBacklog;
@@ -135,6 +139,7 @@ final class Upkeep {
         if (own && mayFetch()) {
           keepResident();
           writing.unlessFailing(this::prepareSearches);
+          writing.unlessFailing(this::prepareExpiry);
         }
         deadline.caughtUp();
       }
@@ -230,6 +235,19 @@ final class Upkeep {
       // Nodes that share a machine's memory would otherwise keep its disk busy for good.
       residentAt = start + 10 * (scheduler.nanos() - start);
     }
+  }
+
+  private void prepareExpiry() {
+    Slot.Kept kept = slot.kept();
+    Index last = kept == null ? null : kept.last();
+    if (last == null || isNight() || !hasWaited(changedAt, CALM) || foreseen) {
+      return;
+    }
+    Expiring known = slot.expiring();
+    if (known == null || !known.isCurrent(last.stored().live())) {
+      slot.expect(new Expiring(last.base(), last.stored(), yielding(this::isNight)));
+    }
+    foreseen = true;
   }
 
   private void prepareSearches() {
@@ -351,10 +369,11 @@ final class Upkeep {
     slot.keep(
         new Slot.Kept(
             base,
-            forRun ? Index.of(next, last, alone) : last,
+            forRun ? Index.of(next, last, slot.expiring(), alone) : last,
             shard,
             kept == null || outgrown ? 0 : kept.builtIn()));
     outgrown = false;
+    foreseen = false;
     current = true;
     overgrown =
         next.pieces().records()

@@ -14,7 +14,7 @@ public final class HeapTrimmer {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final long LEAST_SLACK_BYTES = 224 << 20;
 
-  /** A node at rest collects early at most this often, since a chore can make garbage fast. */
+  /** An idle node collects early at most this often, since a chore can make garbage fast. */
   private static final Duration BETWEEN_EARLY_TRIMS = Duration.ofSeconds(15);
 
   private HeapTrimmer() {}
@@ -27,8 +27,8 @@ public final class HeapTrimmer {
   /**
    * Slack in proportion to the live size keeps the collections' total cost linear in growth.
    *
-   * @param stages a node's. A collection stops it for 0.3 s, so it leaves room for a night's
-   *     garbage, and begins each night with little
+   * @param stages a node's. A collection stops it for 0.3 s, so it leaves room for the garbage of a
+   *     load or a run, and begins each with little
    */
   static void trimForever(long fromBytes, Supplier<Optional<Stage>> stages, Scheduler scheduler) {
     long live = 0;
@@ -36,7 +36,11 @@ public final class HeapTrimmer {
     while (true) {
       scheduler.sleep(PAUSE);
       boolean early = scheduler.nanos() - trimmedAt >= BETWEEN_EARLY_TRIMS.toNanos();
-      double share = stages.get().map(stage -> stage.isNight() ? 2 : early ? 0.5 : 1).orElse(1.0);
+      double share =
+          stages
+              .get()
+              .map(stage -> stage.isBusy() || stage.inRun() ? 2 : early ? 0.5 : 1)
+              .orElse(1.0);
       // G1 frees part of what it has found dead only in its next few pauses.
       live = Math.min(live, usedBytes());
       long slack = Math.max((long) (share * LEAST_SLACK_BYTES), live / 4);
