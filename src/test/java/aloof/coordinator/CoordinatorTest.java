@@ -392,6 +392,8 @@ class CoordinatorTest {
   @Test
   void aRunThatWaitsForItsTurnNamesNoBankThatOnlyAnEndedRunWaitedFor() {
     var three = StartRun.newBuilder().setKey("three").setDeadlineMillis(60_000);
+    // Only this method's lists take turns.
+    three.getQuestionBuilder().setMethod(Question.Method.CLASSIC);
     for (int k = 1; k <= 3; k++) {
       three.addQuestionsBuilder().setName("k" + k).setTop(k).setNeighbors(k);
     }

@@ -101,6 +101,9 @@ final class MemoryConsortium implements Banks {
   /** Whether runs go in waves. */
   boolean waves = RunGroup.IN_WAVES;
 
+  /** Ends with the lists that come before the next run's at the cap. */
+  CompletableFuture<Boolean> earlierLists = CompletableFuture.completedFuture(true);
+
   /** False is like an allowance of 0. */
   boolean allowsNew = true;
 
@@ -604,8 +607,7 @@ final class MemoryConsortium implements Banks {
   private Outcome inWaves(Question question, RunKeeper keeper) {
     while (true) {
       try {
-        return new Hub(question, this, keeper, CompletableFuture.completedFuture(true), scheduler)
-            .solve();
+        return new Hub(question, this, keeper, earlierLists, scheduler).solve();
       } catch (HubLost | Unavailable _) {
         // The next one starts from nothing.
       }

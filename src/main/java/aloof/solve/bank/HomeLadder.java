@@ -231,6 +231,8 @@ final class HomeLadder {
               findsItself.test(one.id) ? Squares.withoutSelf(list) : list,
               Double.POSITIVE_INFINITY,
               k);
+      // A proof's bound may have made its reach too short for the centers so far.
+      one.met = 0;
       one.lower(Score.of(one.home, k), Rung.EXACT);
       one.lower(Score.of(one.neighbors(k), k), Rung.PROOF);
     }

@@ -49,6 +49,9 @@ final class Keepsakes {
   private final BitSet shown = new BitSet();
   private final BitSet hinted = new BitSet();
 
+  /** Those that have a proof, and were on a list when they got their hint. */
+  private final BitSet listed = new BitSet();
+
   // What the bank's own nodes are yet to get.
   private final List<Search.Query> queries = new ArrayList<>();
   private final List<Claim> claims = new ArrayList<>();
@@ -200,16 +203,22 @@ final class Keepsakes {
     Claim.Builder own = claim.toBuilder();
     if (keepsHints() && one.exact && claim.getRingStepsCount() > 0) {
       // Only one of some equal records can settle the ties around them, so that must come again.
-      // One that ties the cut-off needn't, once a proof settles it.
+      // One that ties the cut-off needn't, once it is off the list and a proof settles it.
+      boolean off = contenders.isSettled(one);
+      listed.set(one.token, !off && !claim.getTwins());
       own.getHintBuilder()
           .setGroup(claim.getTwins())
           .setWorth(
               claim.getTwins()
                   ? Covers.up(2 * k * one.reach(k))
-                  : Math.nextDown((float) one.bound));
+                  : off ? Math.nextDown((float) one.bound) : Covers.up(one.bound));
       hinted.set(one.token);
     }
     add(one, own);
+  }
+
+  private void hint(Contender one, float worth) {
+    add(one, Claim.newBuilder().setPassing(true).setHint(Hint.newBuilder().setWorth(worth)));
   }
 
   /** Without some banks, scores are higher than the next run's. */
@@ -223,11 +232,10 @@ final class Keepsakes {
       if (one.exact && !hinted.get(one.token)) {
         hinted.set(one.token);
         // Without a proof it must leave again whenever its bound at home is open.
-        add(
-            one,
-            Claim.newBuilder()
-                .setPassing(true)
-                .setHint(Hint.newBuilder().setWorth(Covers.up(one.boundAtLeaving))));
+        hint(one, Covers.up(one.boundAtLeaving));
+      } else if (listed.get(one.token) && contenders.isSettled(one)) {
+        listed.clear(one.token);
+        hint(one, Math.nextDown((float) one.bound));
       }
     }
     ring.claim(
