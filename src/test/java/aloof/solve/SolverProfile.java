@@ -86,7 +86,7 @@ public final class SolverProfile {
                     Path.of(System.getProperty("cache", "target/outskirts"))));
     for (String step : Arrays.copyOfRange(args, 4, args.length)) {
 
-      if (step.equals("night")) {
+      if (step.equals("night") || step.equals("nextday")) {
         days.next(!Boolean.getBoolean("random"));
       }
       var question =
@@ -95,7 +95,7 @@ public final class SolverProfile {
               .setNeighbors(50)
               .setAside(step.equals("check"))
               .setCold(List.of("ladder", "classic", "check").contains(step));
-      if (step.equals("day")) {
+      if (step.endsWith("day")) {
         question.setWindow(days.newest()).setPerBank(Integer.getInteger("perBank", 0));
       }
       time(

@@ -243,8 +243,10 @@ abstract class BankPart {
 
   private void judge(Judgments verdicts) {
     for (int v = 0; v < verdicts.getTokensCount(); v++) {
-      judge(
-          contenders.left.get(verdicts.getTokens(v)), verdicts.getBounds(v), verdicts.getExact(v));
+      Contender one = contenders.left.get(verdicts.getTokens(v));
+      one.pooledSquare =
+          Math.min(one.pooledSquare, (double) verdicts.getRadii(v) * verdicts.getRadii(v));
+      judge(one, verdicts.getBounds(v), verdicts.getExact(v));
     }
   }
 

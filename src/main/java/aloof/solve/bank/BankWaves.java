@@ -71,7 +71,7 @@ final class BankWaves extends BankPart {
     centers = new Centers(view);
     inflow = new Inflow(ring, contenders);
     published = new Published(view);
-    home = new HomeLadder(view, ring, inflow, contenders, centers, published);
+    home = new HomeLadder(view, question, ring, inflow, contenders, centers, published);
     forecast =
         new Forecast(
             question,
@@ -169,7 +169,7 @@ final class BankWaves extends BankPart {
     EntryMessage shared = request.getGuidance().getCutoff();
     showsAll = order.getWave().getSenders() > 0;
     Cascade rungs =
-        cascade != null ? cascade : new Cascade(view, question, contenders, order.getWave());
+        cascade != null ? cascade : new Cascade(view, question, contenders, home, order.getWave());
     cascade = rungs;
     if (wave != order.getWave().getNumber()) {
       rungs.begin(

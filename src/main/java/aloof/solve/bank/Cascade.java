@@ -33,6 +33,7 @@ final class Cascade {
   private final int batchLimit;
   private final boolean lasting;
   private final Contenders contenders;
+  private final HomeLadder home;
 
   /** This bank's rungs, from 0 on. The exact search follows the last. */
   private final double[] reaches;
@@ -45,7 +46,8 @@ final class Cascade {
   private int turn;
   private final Deque<Parcel> due = new ArrayDeque<>();
 
-  Cascade(BankView view, Question question, Contenders contenders, Wave wave) {
+  Cascade(BankView view, Question question, Contenders contenders, HomeLadder home, Wave wave) {
+    this.home = home;
     lasting = Reuse.servesAgain(question);
     this.view = view;
     this.contenders = contenders;
@@ -106,16 +108,18 @@ final class Cascade {
   private Parcel parcel(List<Contender> records, int rung, int together) {
     boolean exact = rung + 1 == reaches.length;
     int next = exact || together >= FEW ? rung + 1 : reaches.length - 1;
-    for (Contender one : records) {
-      one.pending = one.step + 1 == HomeLadder.READY + next ? one.step : -1;
-      one.step = HomeLadder.READY + next;
-    }
     var batch = Batch.newBuilder().setPurpose(exact ? Batch.Purpose.SCORE : Batch.Purpose.PROBE);
     if (!exact) {
       batch.setFrom(reaches[rung]).setTo(reaches[next]);
     }
     if (exact || rung == 0) {
-      batch.setHome(Codec.distances(Lists.transform(records, one -> one.home), exact));
+      batch.setHome(
+          Codec.distances(
+              exact ? home.forScores(records) : Lists.transform(records, one -> one.home), exact));
+    }
+    for (Contender one : records) {
+      one.pending = one.step + 1 == HomeLadder.READY + next && !isCenter(one) ? one.step : -1;
+      one.step = HomeLadder.READY + next;
     }
     return new Parcel(records, batch);
   }

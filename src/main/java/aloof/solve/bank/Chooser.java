@@ -4,6 +4,7 @@ import aloof.index.search.Ranking;
 import aloof.proto.Question;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.proof.Reuse;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
@@ -27,13 +28,28 @@ import java.util.stream.Stream;
  * wrong level costs a wave or disclosures, and never a wrong list.
  */
 final class Chooser {
-  /** The candidates whose shares count. */
+  /** The shares of the last third of the candidates count, and at least of so many. */
   private static final int MEMORY = 128;
 
   /** A first wave has this many records for each place of the bank's own list. */
   private static final double FIRST = 1.25;
 
+  /**
+   * A window's first wave has this share of what left for the last like list. That is enough to
+   * foresee the cut-offs, and too few to be needless. Its count holds on a peak, but not its
+   * scores.
+   */
+  private static final double OF_USUAL = 0.45;
+
+  /** A later wave has at most this many times the bank's records so far. */
+  private static final int GROWTH = 4;
+
+  /** A window with under one record in so many seldom has two of one group. */
+  private static final int THIN = 20;
+
   private final BankView view;
+  private final int top;
+  private final boolean lasting;
   private final int perBank;
   private final int k;
   private final Contenders contenders;
@@ -63,6 +79,8 @@ final class Chooser {
     this.contenders = contenders;
     this.home = home;
     this.gate = gate;
+    top = question.getTop();
+    lasting = Reuse.servesAgain(question);
     perBank = question.getPerBank();
     k = view.k();
   }
@@ -105,7 +123,7 @@ final class Chooser {
   private Stream<Contender> latest(Predicate<Contender> kind) {
     return contenders.left.reversed().stream()
         .filter(one -> one.judged && one.boundAtLeaving < Ranking.NO_BOUND && kind.test(one))
-        .limit(MEMORY);
+        .limit(Math.max(MEMORY, contenders.left.size() / 3));
   }
 
   /**
@@ -122,12 +140,24 @@ final class Chooser {
   private double ownLevel(Wave wave, int round) {
     return perBank == 0
         ? Double.POSITIVE_INFINITY
-        : Level.of(perBank, round, expected(wave).reaching());
+        : round == 0
+            ? wave.getUsualOwnCutoff()
+            : Doubles.max(
+                wave.getUsualOwnCutoff(),
+                Level.of(perBank, round, expected(wave).reaching()),
+                lasting
+                    ? 0
+                    : Level.least(
+                        perBank,
+                        wave.getRound(),
+                        contenders.left.stream()
+                            .filter(one -> one.exact)
+                            .mapToDouble(one -> one.bound)));
   }
 
   /** Records under this wait, since they are not expected to be needed. */
   double level(Wave wave) {
-    return wave.getRound() == 0 ? 0 : Math.min(wave.getLevel(), ownLevel(wave));
+    return Math.min(wave.getLevel(), ownLevel(wave));
   }
 
   /**
@@ -135,21 +165,38 @@ final class Chooser {
    * probes by now, so their bounds are close to their scores.
    */
   double exactLevel(Wave wave) {
-    if (perBank == 0) {
-      return 0;
-    }
     return wave.getRound() == 0
-        ? ownLevel(wave, wave.getRound())
+        ? 0
         : Math.min(wave.getLevel(), ownLevel(wave, wave.getRound() + 1));
+  }
+
+  /** How many leave in a first wave, whatever the other banks' bounds. */
+  private double first(Wave wave) {
+    return lasting
+        ? FIRST * perBank
+        : Doubles.max(
+            FIRST * perBank,
+            top * wave.getListableShare() / 2,
+            Math.min((double) gate.credit(wave), OF_USUAL * gate.usual(wave)));
+  }
+
+  /** The most for its own list in a later wave. */
+  private double later(Wave wave) {
+    double left = Math.max(contenders.left.size(), FIRST * perBank);
+    return wave.getUsualOwnCutoff() > 0
+        ? Math.clamp(gate.usual(wave) - left, left / 2, GROWTH * left)
+        : GROWTH * left;
   }
 
   /** The most that it readies. A bank may have twice its share of the shared list's, or all. */
   private long width(Wave wave) {
     int left = contenders.left.size();
-    double share = wave.getWidth() * wave.getListableShare();
-    double shared = Math.min(wave.getWidth(), Math.max(2 * share + 4, 4.0 * left));
+    double share = (lasting ? wave.getWidth() : top) * wave.getListableShare();
+    double shared = Math.min(wave.getWidth(), Math.max(2 * share + 4, (double) GROWTH * left));
     double own =
-        perBank == 0 ? 0 : wave.getRound() == 0 ? FIRST * perBank : (double) gate.credit(wave);
+        wave.getRound() == 0
+            ? first(wave)
+            : perBank == 0 ? 0 : Math.min((double) gate.credit(wave), later(wave));
     return (long) Math.ceil(Doubles.max(2, shared, own) / wave.getLot());
   }
 
@@ -234,7 +281,7 @@ final class Chooser {
     double own = ownLevel(wave);
     long ofOwn =
         wave.getRound() == 0
-            ? (long) (FIRST * perBank)
+            ? (long) first(wave)
             : open.stream()
                 .filter(one -> one.bound >= own || (perBank > 0 && goesFirst(one, wave)))
                 .count();
@@ -246,6 +293,9 @@ final class Chooser {
             due, contenders.open().filter(one -> one.isReady() && gate.allows(one, wave)), k),
         wave);
     nominees.release();
+    if (THIN * view.listable() < view.records()) {
+      due.forEach(one -> one.alone = !one.nominee);
+    }
     counted = List.of();
   }
 }

@@ -36,8 +36,15 @@ final class Contender {
   /** The rung that it waits for: one of {@link HomeLadder}'s, and then of {@link Cascade}'s. */
   int step;
 
-  /** Exactly its nearest squares in its bank, up to k, once it has been searched for. */
+  /** The same for k of all banks' neighbors, once it has been abroad. */
+  double pooledSquare = Double.POSITIVE_INFINITY;
+
+  /**
+   * Bounds on its nearest squares in its bank, up to k. They are exact once it is {@code searched}.
+   */
   double[] home = Squares.NONE;
+
+  boolean searched;
 
   /** Bounds on its nearest squares among the other banks' candidates of earlier runs. */
   double[] cited = Squares.NONE;
@@ -66,6 +73,9 @@ final class Contender {
 
   /** Whether its bound is from a record that scores 0. No other verdict is likely to lower that. */
   boolean besideEquals;
+
+  /** Whether its verdict is unlikely to settle any other record, even if it lies in a group. */
+  boolean alone;
 
   /** Whether others have waited for its verdict. */
   boolean nominee;
@@ -145,6 +155,7 @@ final class Contender {
   boolean isCenter(int k, double cutoff) {
     double half = k * reach(k);
     return isAbroad()
+        && !alone
         && home.length == k
         && bound < half
         && (isTight(k) || bound < Math.max(cutoff / 1.5, half / 2));

@@ -44,10 +44,11 @@ final class Contenders {
     this.view = view;
   }
 
-  void arrive(Bounded record, double square, double[] cited, int step) {
+  void arrive(Bounded record, double square, double[] nearest, double[] cited, int step) {
     early.remove(record.id());
     if (ids.add(record.id().bytes()) == byNumber.size()) {
       var fresh = new Contender(record, square, step);
+      fresh.home = nearest;
       fresh.cited = cited;
       byNumber.add(fresh);
       open.add(fresh);

@@ -135,6 +135,11 @@ final class Gate {
     };
   }
 
+  /** How many records left for the last like list, on another snapshot. */
+  int usual(Wave wave) {
+    return wave.getEarlierRun() == 0 || wave.getRepeats() ? 0 : sentEarlier(wave).size();
+  }
+
   private Set<RecordId> sentEarlier(Wave wave) {
     if (sentEarlier == null) {
       sentEarlier = new LinkedHashSet<>(log.ids(wave.getEarlierRun()));

@@ -1,22 +1,30 @@
 package aloof.solve.bank;
 
 import aloof.index.search.Climber;
+import aloof.index.search.Ranking;
+import aloof.index.search.Search;
 import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Adoption;
 import aloof.proto.Adoptions;
 import aloof.proto.Invariant;
+import aloof.proto.Question;
 import aloof.proto.ShardRequest;
+import aloof.solve.proof.Reuse;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Rung;
 import aloof.solve.shard.HomeBounds;
 import com.google.common.collect.Lists;
+import com.google.common.math.Quantiles;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The rungs between the shards and the bank's edge: probes of 64 sections and of all, and an exact
@@ -51,16 +59,24 @@ final class HomeLadder {
    */
   private static final double NEARLY = 0.8;
 
+  /** No probe's bound is trusted to be nearer than this share to the score at home. */
+  private static final double TRUSTED = 0.97;
+
   private final BankView view;
   private final int k;
+  private final boolean lasting;
   private final Ring ring;
   private final Inflow inflow;
   private final Contenders contenders;
   private final Centers centers;
   private final Published published;
 
+  /** What exact searches have left of the probes' bounds. */
+  private final List<Double> kept = new ArrayList<>();
+
   HomeLadder(
       BankView view,
+      Question question,
       Ring ring,
       Inflow inflow,
       Contenders contenders,
@@ -73,6 +89,7 @@ final class HomeLadder {
     this.contenders = contenders;
     this.centers = centers;
     k = view.k();
+    lasting = Reuse.servesAgain(question);
   }
 
   /** A bank skips the probes that would add too few sections to those that its shards have had. */
@@ -105,10 +122,38 @@ final class HomeLadder {
       boolean ordered =
           best.size() == wanted && (wanted == 1 || best.get(best.size() / 2 - 1).bound > bar);
       if (rest < bar || (ordered && bar >= NEARLY * rest) || inflow.isUnchecked()) {
-        return best;
+        List<Contender> doubtful = doubtful(best, least);
+        if (doubtful.isEmpty()) {
+          return best;
+        }
+        search(doubtful);
+      } else {
+        pass(bar, widths, () -> leastOfLikely(wanted, among));
       }
-      pass(bar, widths);
     }
+  }
+
+  /**
+   * Those that an exact search might keep at home. It costs ten probes and more, and takes about 1%
+   * off a bound, so the others leave without one. A few get theirs anyway, which shows how much.
+   */
+  private List<Contender> doubtful(List<Contender> ready, double floor) {
+    List<Contender> unsearched = ready.stream().filter(one -> !one.searched).toList();
+    if (kept.size() < LEAST_BEAM || unsearched.size() <= LEAST_BEAM) {
+      return unsearched.reversed().stream().limit(LEAST_BEAM).toList();
+    }
+    double share = Math.min(TRUSTED, Quantiles.quartiles().index(1).compute(kept));
+    return unsearched.stream().filter(one -> share * one.bound <= floor).toList();
+  }
+
+  /**
+   * An exact search takes little off a probe's bound, so those further down can wait for theirs.
+   */
+  private double leastOfLikely(long wanted, Predicate<Contender> among) {
+    long likely = wanted + wanted / 8 + LEAST_BEAM;
+    List<Contender> best =
+        contenders.best(one -> one.step >= EXACT && !one.hasLeft() && among.test(one), likely);
+    return best.size() < likely ? 0 : best.getLast().bound;
   }
 
   /** No record that isn't ready has a higher bound. */
@@ -125,7 +170,7 @@ final class HomeLadder {
    * rung that has work widens. Those above it also take all that is ahead of what waits below, and
    * no more, since the floor may yet rise past the others.
    */
-  private void pass(double floor, double[] widths) {
+  private void pass(double floor, double[] widths, DoubleSupplier exactFloor) {
     int sections = ring.size();
     if (inflow.rest() >= floor) {
       int beam = (int) Math.clamp(widths[0] / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM);
@@ -140,8 +185,9 @@ final class HomeLadder {
               ? sections
               : step == firstStep(sections) ? HomeBounds.NEAR_SECTIONS : Math.min(sections, MANY);
       centers.meet(contenders.open().filter(one -> one.step == step).toList());
+      double least = step == EXACT ? Math.max(floor, exactFloor.getAsDouble()) : floor;
       List<Contender> waiting =
-          contenders.best(one -> one.step == step && one.bound >= floor, Long.MAX_VALUE);
+          contenders.best(one -> one.step == step && one.bound >= least, Long.MAX_VALUE);
       int most =
           (int)
               Math.min(
@@ -176,7 +222,8 @@ final class HomeLadder {
       return;
     }
     if (step == EXACT) {
-      view.timed("an exact search", records.size(), () -> search(records));
+      // A proof needs the search. Without one, only a record that lacks a bound does.
+      search(records.stream().filter(one -> lasting || one.home.length < k).toList());
     } else {
       int sections = step == MANY_SECTIONS ? MANY : ring.size();
       view.timed("a probe of " + sections, records.size(), () -> probe(records, sections));
@@ -201,6 +248,7 @@ final class HomeLadder {
       double[] list = Squares.least(known, found.lists().get(r));
       one.square = list[k];
       nearest[r] = Squares.withoutSelf(list);
+      one.home = lasting ? one.home : Squares.least(one.home, nearest[r]);
       one.lower(Score.of(nearest[r], k), Rung.BANK);
       one.lower(Score.of(Squares.merge(nearest[r], one.cited, k), k), Rung.PROOF);
     }
@@ -219,22 +267,52 @@ final class HomeLadder {
   }
 
   private void search(List<Contender> records) {
-    List<double[]> lists = ring.exact(Lists.transform(records, Contender::query));
-    Predicate<RecordId> findsItself = view.neighborsAmong(Lists.transform(records, one -> one.id));
-    for (int r = 0; r < records.size(); r++) {
-      Contender one = records.get(r);
-      double[] list = lists.get(r);
+    Iterator<double[]> lists = exact(records, one -> one.square).iterator();
+    for (Contender one : records) {
+      double probed = Score.of(one.home, k);
+      one.home = lists.next();
+      one.searched = true;
       BrokenInvariant.check(
-          list.length > k || one.square == Double.POSITIVE_INFINITY, Invariant.SCORE_OVER_BOUND);
-      one.home =
-          Squares.within(
-              findsItself.test(one.id) ? Squares.withoutSelf(list) : list,
-              Double.POSITIVE_INFINITY,
-              k);
+          one.home.length == k || one.square == Double.POSITIVE_INFINITY,
+          Invariant.SCORE_OVER_BOUND);
+      if (probed > 0 && probed < Ranking.NO_BOUND) {
+        kept.add(Score.of(one.home, k) / probed);
+      }
       // A proof's bound may have made its reach too short for the centers so far.
       one.met = 0;
       one.lower(Score.of(one.home, k), Rung.EXACT);
       one.lower(Score.of(one.neighbors(k), k), Rung.PROOF);
     }
+  }
+
+  /**
+   * Exactly those of some candidates' nearest squares at home that can count for their scores. No
+   * record does that lies outside a radius with k others in it.
+   */
+  List<double[]> forScores(List<Contender> records) {
+    Iterator<double[]> found =
+        exact(
+                records.stream().filter(one -> !one.searched).toList(),
+                one -> Math.min(one.square, one.pooledSquare))
+            .iterator();
+    return records.stream().map(one -> one.searched ? one.home : found.next()).toList();
+  }
+
+  /** Each record's nearest k within a squared radius, without itself. */
+  private List<double[]> exact(List<Contender> records, ToDoubleFunction<Contender> square) {
+    List<double[]> lists = new ArrayList<>();
+    if (!records.isEmpty()) {
+      List<Search.Query> queries =
+          Lists.transform(records, one -> new Search.Query(one.point, square.applyAsDouble(one)));
+      view.timed("an exact search", records.size(), () -> lists.addAll(ring.exact(queries)));
+      Predicate<RecordId> findsItself =
+          view.neighborsAmong(Lists.transform(records, one -> one.id));
+      for (int r = 0; r < records.size(); r++) {
+        double[] list =
+            findsItself.test(records.get(r).id) ? Squares.withoutSelf(lists.get(r)) : lists.get(r);
+        lists.set(r, Squares.within(list, Double.POSITIVE_INFINITY, k));
+      }
+    }
+    return lists;
   }
 }

@@ -106,9 +106,14 @@ final class Inflow {
           Invariant.RECORD_LOST);
       List<Bounded> records = Bounded.from(reply.getItems());
       List<double[]> cited = Codec.lists(reply.getDistances(), records.size(), false);
+      List<double[]> nearest = Codec.lists(lifted.getNearest(), records.size(), false);
       for (int r = 0; r < records.size(); r++) {
         contenders.arrive(
-            records.get(r), lifted.getSquares(r), cited.get(r), HomeLadder.firstStep(ring.size()));
+            records.get(r),
+            lifted.getSquares(r),
+            nearest.get(r),
+            cited.get(r),
+            HomeLadder.firstStep(ring.size()));
       }
       had.get(section).put(lifted.getIncarnation(), lifted.getFrom() + records.size());
       whole &= lifted.getFrom() + records.size() == lifted.getHanded();

@@ -1,6 +1,7 @@
 package aloof.solve.bank;
 
 import aloof.index.search.Ranking;
+import aloof.solve.protocol.Level;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -10,10 +11,10 @@ import java.util.TreeMap;
  */
 final class Shrinkage {
   /**
-   * The records over a score grow about as this power of its fall. So the mean of this power keeps
-   * their number right, and a few bounds that collapse hardly count.
+   * The mean of this power keeps the number of records over a score right, and a few bounds that
+   * collapse hardly count.
    */
-  private static final int POWER = 8;
+  private static final int POWER = Level.POWER;
 
   private static final class Mean {
     double sum;

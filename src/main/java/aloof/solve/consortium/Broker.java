@@ -105,7 +105,11 @@ final class Broker {
     var verdicts = Judgments.newBuilder().addAllTokens(tokens);
     for (int token : tokens) {
       Known one = Objects.requireNonNull(known.get(token));
-      verdicts.addBounds(one.bound).addExact(one.exact);
+      verdicts
+          .addBounds(one.bound)
+          .addExact(one.exact)
+          .addRadii(
+              one.exact ? Float.POSITIVE_INFINITY : Codec.upper(Squares.radius(one.nearest, k)));
     }
     return verdicts.build();
   }

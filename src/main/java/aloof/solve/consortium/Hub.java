@@ -108,10 +108,15 @@ public final class Hub {
     this.scheduler = new RunScheduler(scheduler);
     calls = new Calls(question, sites, keeper.clock(), this.scheduler);
     standings = new Standings(question.getTop(), calls.names, this::identify);
-    sizer = new Sizer(question, calls.names.size());
+
     earlierCopies = keeper.copies();
     precedent = isLadder() ? keeper.precedent() : Optional.empty();
     thrift = new Thrift(question, precedent.map(Precedent::question));
+    sizer =
+        new Sizer(
+            question,
+            calls.names.size(),
+            precedent.filter(_ -> !thrift.repeats() && !Reuse.servesAgain(question)));
   }
 
   /**
@@ -232,7 +237,7 @@ public final class Hub {
             .setSenders(senders())
             .setRecords(progress.getRecords())
             .setYields(!earlierLists.isDone());
-    return sizer.guide(thrift.guide(wave), question.getTop() - standings.size(), standings.score());
+    return sizer.guide(thrift.guide(wave), standings);
   }
 
   /** The banks first count the records that they have ready, and then send the highest of all. */
@@ -305,6 +310,7 @@ public final class Hub {
                 brokers.get(bank),
                 wave.toBuilder()
                     .setMost(most.applyAsInt(bank))
+                    .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank)))
                     .setShare((double) banks.get(bank).getNeighborhood() / neighbors)
                     .setListableShare((double) banks.get(bank).getListable() / listable)
                     .setForeignSections((int) sections - banks.get(bank).getSections()),

@@ -5,6 +5,7 @@ import aloof.proto.Crowding;
 import aloof.proto.Question;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.consortium.RunKeeper.Precedent;
 import aloof.solve.proof.Reuse;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
@@ -13,6 +14,7 @@ import com.google.common.primitives.Doubles;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.DoubleToLongFunction;
 import java.util.function.DoubleUnaryOperator;
 
@@ -39,6 +41,12 @@ final class Sizer {
   private final Question question;
   private final Lots lots;
 
+  /**
+   * It guides two waves: the banks send part of what they sent then, and nothing under its
+   * cut-offs. So it only holds records back, and spares the small waves that would find the scale.
+   */
+  private Optional<Precedent> usual;
+
   /** The waves so far that have had candidates, and how many those were. */
   private int round;
 
@@ -50,16 +58,25 @@ final class Sizer {
   private boolean groupsFirst;
 
   private double level;
-  private double cutoff;
 
-  Sizer(Question question, int banks) {
+  /** No level is under this. */
+  private double floor;
+
+  /** {@code like} is the last list of a like window, if there is one. */
+  Sizer(Question question, int banks, Optional<Precedent> like) {
+    usual = like.filter(last -> last.list().size() == question.getTop());
     this.question = question;
     lots = new Lots(banks, question.getTop() + banks * question.getPerBank());
   }
 
-  /** {@code missing} is the number of the shared list's places that no exact score holds yet. */
-  Wave.Builder guide(Wave.Builder wave, int missing, double cutoff) {
-    this.cutoff = cutoff;
+  Wave.Builder guide(Wave.Builder wave, Standings standings) {
+    int missing = question.getTop() - standings.size();
+    floor =
+        Math.max(
+            standings.score(),
+            Reuse.servesAgain(question)
+                ? 0
+                : Level.least(question.getTop(), round, standings.scores()));
     int top = question.getTop();
     int least = missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
     return lots.guide(wave)
@@ -71,7 +88,7 @@ final class Sizer {
                     (doubted || Reuse.servesAgain(question) ? SLOW_GROWTH : GROWTH)
                         * (double) sent))
         .setRound(round)
-        .setLevel(round == 0 ? 0 : Math.max(level, cutoff));
+        .setLevel(round == 0 ? usualCutoff() : Math.max(level, floor));
   }
 
   /**
@@ -125,6 +142,15 @@ final class Sizer {
     return groupsFirst ? 0 : Math.scalb(1.25 * (double) Math.max(WIDE_TIE, places), tieWaves++);
   }
 
+  private double usualCutoff() {
+    return usual.map(last -> last.list().getLast().score()).orElse(0.0);
+  }
+
+  /** Where a bank's own list ended last time, for as long as that guides the waves, or 0. */
+  double usualOwnCutoff(String bank) {
+    return usual.map(last -> last.ownCutoffs().get(bank)).orElse(0.0);
+  }
+
   /** Whether a bank forecasts. */
   boolean isDoubted() {
     return doubted;
@@ -138,7 +164,9 @@ final class Sizer {
 
   private double level(List<WaveReport> reports) {
 
-    return round == 0 ? 0 : Math.max(cutoff, Level.of(question.getTop(), round, expected(reports)));
+    return round == 0
+        ? usualCutoff()
+        : Doubles.max(floor, usualCutoff(), Level.of(question.getTop(), round, expected(reports)));
   }
 
   /**
@@ -150,7 +178,8 @@ final class Sizer {
     sent += left;
     // Waves of groups say little about the level, so they don't lower it.
     boolean ofGroups = groupsFirst && left > 0 && Level.isFinal(round);
-    round += (left > 0 || round > 0) && !ofGroups ? 1 : 0;
+    round += round == 0 ? (left == 0 ? 0 : usual.isPresent() ? 2 : 1) : ofGroups ? 0 : 1;
+    usual = usual.filter(_ -> left > 0 && sent == left);
     level = level(reports);
     // The bank that ended the wave last has seen all its centers.
     lots.review(

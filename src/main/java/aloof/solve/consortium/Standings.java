@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,10 @@ final class Standings {
   /** The cut-off's score, or 0. */
   double score() {
     return full() ? best.get(top - 1).score : 0;
+  }
+
+  DoubleStream scores() {
+    return best.stream().mapToDouble(Scored::score);
   }
 
   /** How many scores are at this one or over it. */

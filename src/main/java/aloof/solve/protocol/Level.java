@@ -1,20 +1,34 @@
 package aloof.solve.protocol;
 
 import java.util.function.DoubleToLongFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
-/** Where a list's cut-off is likely to end, or a little under. */
+/**
+ * Where a list's cut-off is likely to end, or a little under. A {@code round} is the number of
+ * waves that have had candidates.
+ */
 public final class Level {
+  /** The records over a score grow about as this power of its fall. */
+  public static final int POWER = 8;
+
   /**
-   * The shares of the places that the first two waves aim at. The first's candidates have the
-   * highest bounds, which are also the loosest, so they make the others look lower than they are.
+   * The share of the places that the second wave aims at. The first's candidates have the highest
+   * bounds, which are also the loosest, so they make the others look lower than they are.
    */
-  private static final double[] EARLY = {0.4, 0.6};
+  private static final double EARLY = 0.6;
+
+  /** The last round that trusts the {@link #POWER}, which a list with a gap belies. */
+  private static final int LAST_GUARDED = 3;
+
+  /** For the noise of so few scores. */
+  private static final double MARGIN = 0.98;
 
   private Level() {}
 
   /** Whether a wave aims at all the places. */
   public static boolean isFinal(int round) {
-    return round >= EARLY.length;
+    return round >= 2;
   }
 
   /**
@@ -22,14 +36,29 @@ public final class Level {
    * of a count, and the more so with each round. So it falls under the cut-off once few more scores
    * are expected to reach that, and holds back nothing in the end.
    *
-   * @param round how many waves have had candidates
    * @param expected how many records are expected to reach a score
    */
   public static double of(int places, int round, DoubleToLongFunction expected) {
-    double rank =
-        !isFinal(round)
-            ? EARLY[round] * places
-            : places + Math.min(places, Math.sqrt(places) * Math.pow(2, round - 2));
-    return Histogram.highestWith(rank, expected::applyAsLong);
+    return Histogram.highestWith(rank(places, round), expected::applyAsLong);
+  }
+
+  /**
+   * What the exact scores so far lead up to by themselves, or 0. Expectations are far too low where
+   * most bounds collapse, and a level that is 10% low doubles the records that leave.
+   */
+  public static double least(int places, int round, DoubleStream scores) {
+    double rank = rank(places, round);
+    double[] rising = scores.sorted().toArray();
+    return IntStream.rangeClosed(Math.ceilDiv(places, 4), Math.min(places, rising.length))
+        .filter(_ -> round <= LAST_GUARDED)
+        .mapToDouble(
+            m -> MARGIN * rising[rising.length - m] * Math.pow(Math.min(1, m / rank), 1.0 / POWER))
+        .reduce(0, Math::max);
+  }
+
+  private static double rank(int places, int round) {
+    return isFinal(round)
+        ? places + Math.min(places, Math.sqrt(places) * Math.pow(2, round - 2))
+        : EARLY * places;
   }
 }

@@ -18,6 +18,7 @@ import aloof.proto.Section;
 import aloof.proto.ShardLift;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardSearch;
+import aloof.solve.proof.Reuse;
 import aloof.solve.proof.ShardProofs;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
@@ -82,13 +83,17 @@ public final class HomeBounds {
     }
   }
 
-  private record Handed(int ref, double bound, double square) {
+  private record Handed(int ref, double bound, double square, double[] nearest) {
     /** With its place in the log. */
     static final int BYTES = 36;
   }
 
   private final int k;
   private final int top;
+
+  /** Whether its records may leave on their probes alone, and so need their lists. */
+  private final boolean passing;
+
   private final int batchLimit;
   private final Index index;
   private final Selection listable;
@@ -125,6 +130,7 @@ public final class HomeBounds {
     this.cutoff = cutoff;
     this.gate = gate;
     k = question.getNeighbors();
+    passing = !Reuse.servesAgain(question);
     top = Math.max(question.getTop(), question.getPerBank());
     batchLimit = Codec.batchLimit(question.getSchema().getNamesCount(), k);
     lent = new LentProbes(index, listable, covers, k, batchLimit, scheduler);
@@ -160,7 +166,10 @@ public final class HomeBounds {
         }
       }
       List<Rising> open = due(REACHES.length, floor, Integer.MAX_VALUE);
-      open.forEach(one -> handed.add(new Handed(one.ref, one.bound, radius(one))));
+      for (Rising one : open) {
+        double[] nearest = passing ? Squares.withoutSelf(one.nearest) : Squares.NONE;
+        handed.add(new Handed(one.ref, one.bound, radius(one), nearest));
+      }
       waiting.removeIf(one -> one.step == REACHES.length && one.bound >= floor);
       if (rest() < floor) {
         return;
@@ -290,7 +299,7 @@ public final class HomeBounds {
     index.expectIds(part.size());
     bytes =
         climber.bytes()
-            + (long) Handed.BYTES * handed.size()
+            + (Handed.BYTES + (passing ? (long) Double.BYTES * k : 0)) * handed.size()
             + (Rising.BYTES + Double.BYTES * (k + 1L)) * waiting.size();
     tallies = count();
     return lent.pace()
@@ -306,6 +315,7 @@ public final class HomeBounds {
                 .setFrom(from)
                 .setHanded(handed.size())
                 .addAllSquares(Lists.transform(part, Handed::square))
+                .setNearest(Codec.distances(Lists.transform(part, Handed::nearest), false))
                 .setRest(rest()));
   }
 
