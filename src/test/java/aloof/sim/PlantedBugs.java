@@ -430,6 +430,7 @@ List<Piece> pieces = open(view, refs);
     for (Variant bug :
         Iterables.concat(
             BUGS,
+            SolverBugs.ALL,
             Lists.transform(STAGED, Staged::bug),
             OVERDRAFTS.keySet(),
             InWaves.BUGS.keySet())) {

@@ -16,6 +16,7 @@ class VariantTest {
   static Stream<Variant> variants() {
     return Streams.concat(
         PlantedBugs.BUGS.stream(),
+        SolverBugs.ALL.stream(),
         PlantedBugs.STAGED.stream().map(PlantedBugs.Staged::bug),
         PlantedBugs.OVERDRAFTS.keySet().stream(),
         InWaves.BUGS.keySet().stream(),
