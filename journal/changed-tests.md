@@ -192,3 +192,13 @@ Their author, a model, lists these for a second reading. No seed, workload or li
 | `WavesTest`, `LateCheckTest`, `RandomPlansTest`, `FullRegionTest`, `FullerWindowTest`, `SmallWaves`, `SmallWindows`, and the planted bugs in the old drivers | They ask for the old rounds | They test regions, planners, guidance and predicted floors, and go with those |
 | `CoordinatorTest`: a run that waits for its turn | Its lists are `classic` | Only those still take turns. The ladder's call the banks themselves, so each rightly names both |
 | `SolverCasesTest`: a hopeless run, and a large node | Each limit is now a `@KnownBug`, and the rest of each test still has to pass | **Not as strict:** the waves miss both limits, [one](bugs/waves-forecast-late-in-uneven-banks.md) with 3,300 records against 2,000 and [one](bugs/waves-search-exactly-for-near-misses.md) with 514 searches against 250 |
+
+## The night and its chores
+
+No timing, workload or seed was eased. Nobody else has read these yet.
+
+| Test | Change |
+|---|---|
+| `NightWatchTest` | It is now `NightTest`, with the same times. A load is told by its call and not by the catalog, so the case of a load from before the node's start is gone |
+| `TestNode`, `ProofStoreTest` | The same states of a node are given as a stage |
+| `ArchitectureTest` | `chore` is a layer |

@@ -16,6 +16,7 @@ class ArchitectureTest {
           "proto",
           "model",
           "task",
+          "chore",
           "kernel",
           "index.build",
           "index.search",
