@@ -14,7 +14,7 @@ import aloof.model.Unavailable;
 import aloof.proto.NodeRelay;
 import aloof.proto.Question;
 import aloof.proto.Refine;
-import aloof.proto.ShardClimb;
+import aloof.proto.ShardLift;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardPull;
 import aloof.proto.ShardRequest;
@@ -144,9 +144,9 @@ class NodeSolverTest {
 
   /** Each run holds a ladder and open records for the whole shard. */
   private void climb(long run, boolean aside) {
-    var climb = ShardClimb.newBuilder().setSections(1).setBeam(RECORDS);
+    var climb = ShardLift.newBuilder().setBeam(RECORDS);
     ShardRequest.Builder request =
-        request(run).addPartitions(aside ? asideShard : 0).setClimb(climb);
+        request(run).addPartitions(aside ? asideShard : 0).setLift(climb);
     request.getQuestionBuilder().setMethod(Question.Method.LADDER).setAside(aside);
     var _ = node.handle(request.build());
   }

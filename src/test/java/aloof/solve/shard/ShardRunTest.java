@@ -2,6 +2,7 @@ package aloof.solve.shard;
 
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import aloof.index.search.Index;
 import aloof.model.LiveRows;
@@ -9,9 +10,9 @@ import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
-import aloof.proto.ShardClimb;
+import aloof.proto.ShardLift;
 import aloof.proto.ShardPeek;
-import aloof.proto.ShardPull;
+import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
 import aloof.solve.plan.MeasuredPlanner;
@@ -31,7 +32,7 @@ import org.junit.jupiter.api.Test;
 /** A shard whose piece fails one read. */
 class ShardRunTest {
   private static final ShardRequest CLIMB =
-      ShardRequest.newBuilder().setClimb(ShardClimb.newBuilder().setSections(1).setBeam(4)).build();
+      ShardRequest.newBuilder().setLift(ShardLift.newBuilder().setBeam(4)).build();
 
   private final AtomicBoolean damaged = new AtomicBoolean();
   private final RunScheduler scheduler = new RunScheduler(new ThreadScheduler(2));
@@ -79,12 +80,17 @@ class ShardRunTest {
         scheduler);
   }
 
+  /** It names no section to probe. */
+  private static ShardReply climb(ShardRun shard) {
+    return shard.lift(CLIMB, (_, _, _) -> fail());
+  }
+
   @Test
   void aRequestQueuedBehindAFailedStepIsNotAnswered() {
     ShardRun shard = shard();
     damaged.set(true);
-    assertThrows(Unavailable.class, () -> shard.handle(CLIMB));
-    assertThrows(Unavailable.class, () -> shard.handle(CLIMB));
+    assertThrows(Unavailable.class, () -> climb(shard));
+    assertThrows(Unavailable.class, () -> climb(shard));
   }
 
   @Test
@@ -95,17 +101,14 @@ class ShardRunTest {
     assertThrows(Unavailable.class, () -> shard.handle(peek));
   }
 
-  /** Otherwise it would keep the damaged piece, and each new pull would fail again. */
+  /** Otherwise it would keep the damaged piece, and each new read would fail again. */
   @Test
-  void aFailedPullHasTheShardOpenedAgain() {
+  void aFailedReadOfHandedRecordsHasTheShardOpenedAgain() {
     ShardRun shard = shard();
-    var pull =
-        ShardPull.newBuilder()
-            .setIncarnation(shard.handle(CLIMB).getStand().getIncarnation())
-            .setTo(1);
+    assertTrue(climb(shard).getLifted().getHanded() > 0);
     damaged.set(true);
-    assertThrows(
-        Unavailable.class, () -> shard.handle(ShardRequest.newBuilder().setPull(pull).build()));
+    var again = ShardRequest.newBuilder().setLift(ShardLift.getDefaultInstance()).build();
+    assertThrows(Unavailable.class, () -> shard.lift(again, (_, _, _) -> fail()));
     assertTrue(shard.failed());
   }
 }
