@@ -232,7 +232,6 @@ public final class BankNode {
         PROOFS_DELAY,
         deadline -> proofs.tidy(feed, () -> !deadline.admits()));
 
-
     if (log != null) {
       standBy(true);
       takeSeat(log, open);
