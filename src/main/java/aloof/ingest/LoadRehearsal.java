@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import java.lang.ref.Reference;
 import aloof.ingest.table.Declared;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /** Has the JVM compile a load's code, on generated records that go nowhere. */
@@ -45,9 +47,7 @@ public final class LoadRehearsal {
           read(InputFiles.of(List.of(file), _ -> {}));
         }
         if (!due.getAsBoolean()) {
-          SlabPool.setAside(DAY_BYTES);
-          // That moves them to the old generation, and the load begins with an empty young one.
-          System.gc();
+          readyHeap();
         }
       } finally {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -55,6 +55,19 @@ public final class LoadRehearsal {
     } catch (IOException | UncheckedIOException | Refusal | Unavailable _) {
       // The temporary folder may be full or read-only, and only the load's speed is at stake.
     }
+  }
+
+  /** Touches the pages that the load's values and its pieces will take, and frees the latter. */
+  private static void readyHeap() {
+    SlabPool.setAside(DAY_BYTES);
+    tenure(new byte[DAY_BYTES]);
+    System.gc();
+  }
+
+  /** A full collection moves all into the old generation, and leaves the young one empty. */
+  private static void tenure(byte[] bytes) {
+    System.gc();
+    Reference.reachabilityFence(bytes);
   }
 
   private static void read(InputFiles input) {

@@ -245,14 +245,18 @@ public final class Loader {
         schema,
         folder,
         load -> {
+          var profile = new Profile(schema.size());
           Parallel.map(rows.split(), make.andThen(batch -> hidden(batch, load.schema())))
               .forEachOrdered(
                   batch -> {
                     load.add(batch);
+                    profile.addSample(batch);
                     listener.progress(batch.rows());
                   });
           if (!delete) {
             load.note(TIMES_NOTE, TIMED);
+            // Without it, each loader of the next night would have stored records sampled.
+            noteProfile(profile, schema, bank.columns(), load::note);
           }
           LoadReceipt stored = load.commit();
           return new Receipt(stored.getRows(), 0, List.of(), stored, load.committed().isPresent());
@@ -489,16 +493,21 @@ public final class Loader {
       if (options.strict() && !warnings.isEmpty()) {
         throw new Refusal("Refused under --strict: " + warnings.getFirst());
       }
-      // Other loads may have committed while this one was read.
-      Profile after = history(schema, columns);
-      after.addLoad(scan.profile());
-      notes.accept(profileNote(schema, columns), after.toMessage().toByteString());
+      noteProfile(scan.profile(), schema, columns, notes);
       if (options.accepted().stripping() || scan.accepted() == 0) {
         return new Checked(scan, source, warnings);
       }
       requireAllAttributes(schema, columns.inForce());
       return new Checked(scan, source, warnings, new Lacks(lacksTimes, scan.absentAttributes()));
     }
+  }
+
+  private void noteProfile(
+      Profile load, Schema schema, Columns columns, BiConsumer<String, ByteString> notes) {
+    // Other loads may have committed while this one was read.
+    Profile after = history(schema, columns);
+    after.addLoad(load);
+    notes.accept(profileNote(schema, columns), after.toMessage().toByteString());
   }
 
   /** A column is stored as a feature or as an attribute, and an announcement may be withdrawn. */

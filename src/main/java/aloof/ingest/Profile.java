@@ -2,6 +2,7 @@ package aloof.ingest;
 
 import aloof.model.Schema;
 import aloof.proto.FeatureProfile;
+import aloof.storage.piece.Batch;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Longs;
@@ -14,6 +15,7 @@ import java.util.Optional;
 /** Statistics of each feature over some rows, and the warnings that follow from them. */
 final class Profile {
   private static final int ENOUGH_ROWS = 20;
+  private static final int SAMPLED_STEP = 61;
   private static final double RULING_SHARE = 0.9;
   private static final double FAR_RATIO = 8;
   private static final double FAR_DEVIATIONS = 6;
@@ -78,6 +80,19 @@ final class Profile {
       addColumn(values, count, f);
     }
     rows += count;
+  }
+
+  /** Adds a few rows from all over a batch of float32 values, if it has any. */
+  void addSample(Batch batch) {
+    float[] values = batch.floats();
+    if (values != null) {
+      int count = Math.ceilDiv(batch.rows(), SAMPLED_STEP);
+      double[] sample = new double[count * means.length];
+      Arrays.setAll(
+          sample,
+          at -> values[at / means.length * SAMPLED_STEP * means.length + at % means.length]);
+      add(sample, count);
+    }
   }
 
   /** Sums are taken from the first value, so that a large mean doesn't drown the variance. */

@@ -45,6 +45,7 @@ import aloof.storage.replica.CatalogCache;
 import aloof.storage.replica.Compactor;
 import aloof.storage.replica.IndexFeed;
 import aloof.storage.replica.LoadChecker;
+import aloof.storage.replica.LoadWarmUp;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceFetcher;
 import aloof.storage.replica.PieceService;
@@ -169,6 +170,7 @@ public final class BankNode {
     new PieceService(name, store, slices, follower, sweeper, peers, scheduler).serve(endpoint);
     var checker = new LoadChecker(config.schema(), follower, fetcher, slices, peers, scheduler);
     checker.serve(endpoint);
+    LoadWarmUp.serve(endpoint);
     endpoint.serve(
         BankCalls.SOLVE,
         (_, request) ->
@@ -398,6 +400,8 @@ public final class BankNode {
           if (greetings.placement().partitions() > 0) {
             greetings.toPeers();
             greetings.toItself(name, this::inRun);
+            new LoadWarmUp(address, network, scheduler)
+                .run(rows, schema.size(), () -> stage() == Stage.LOADING || inRun());
           }
         });
   }

@@ -43,6 +43,7 @@ final class FolderNetwork implements Network, AutoCloseable {
   private final Map<String, Boolean> local = new ConcurrentHashMap<>();
   private final RateLimiter repeats = RateLimiter.create(1);
   private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
+  private volatile boolean closed;
 
   FolderNetwork(
       TlsNetwork network,
@@ -127,7 +128,7 @@ final class FolderNetwork implements Network, AutoCloseable {
     var _ =
         reply.whenComplete(
             (_, failure) -> {
-              if (failure != null && repeats.tryAcquire()) {
+              if (failure != null && !closed && repeats.tryAcquire()) {
                 scheduler.start("compare revocations", this::compareRevocations);
               }
             });
@@ -136,6 +137,7 @@ final class FolderNetwork implements Network, AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     network.close();
   }
 }

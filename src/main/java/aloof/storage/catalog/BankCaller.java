@@ -101,7 +101,7 @@ public final class BankCaller {
 
   /** Stores pieces on a machine, once it has room for them, unless it turns out to be down. */
   public PutReply put(String address, PutRequest.Builder put, BooleanSupplier down) {
-    long bytes = PieceLists.roomBytes(put.getFilesList());
+    long bytes = PieceLists.roomBytes(put);
     long underWay = sendingBytes.merge(address, bytes, Long::sum);
     try {
       if (bytes >= LARGE_PUT_BYTES && underWay > UNASKED_BYTES) {

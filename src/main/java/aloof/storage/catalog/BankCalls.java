@@ -180,6 +180,11 @@ public final class BankCalls {
               LoadCheckReply.getDefaultInstance(),
               NODES)
           .inPlace();
+
+  /** A node's call to itself, with a bundle that it only reads. */
+  public static final Method<PieceFiles, BankVoid> REHEARSE =
+      method("Rehearse", PieceFiles.getDefaultInstance(), VOID, NODES).atOnce(1).inPlace();
+
   public static final Method<JudgeRequest, JudgeReply> JUDGE =
       method("Judge", JudgeRequest.getDefaultInstance(), JudgeReply.getDefaultInstance(), STAFF);
   public static final Method<UndoRequest, UndoReply> UNDO =

@@ -3,6 +3,7 @@ package aloof.storage.catalog;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.PieceRefs;
+import aloof.proto.PutRequestOrBuilder;
 import aloof.storage.piece.PieceBuilder;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -54,11 +55,13 @@ public final class PieceLists {
 
   /**
    * What the files count for at their receiver's intake. A bundle is larger than all its room, and
-   * counts for a quarter, so that one can arrive while another is being synced and passed on.
+   * counts for a quarter, so that one can arrive while another is being synced and passed on. So do
+   * a day's pieces, whose loaders would otherwise mostly wait for room.
    */
-  public static long roomBytes(List<PieceFile> files) {
-    boolean bundles = files.stream().allMatch(file -> file.getRef().getBundle());
-    return unpackedBytes(files) / (bundles ? 4 : 1);
+  public static long roomBytes(PutRequestOrBuilder put) {
+    List<PieceFile> files = put.getFilesList();
+    boolean few = put.getQuick() || files.stream().allMatch(file -> file.getRef().getBundle());
+    return unpackedBytes(files) / (few ? 4 : 1);
   }
 
   /** The same, but sharing no memory with the message that brought it. */

@@ -107,7 +107,7 @@ public final class PieceService {
   private PutReply put(PutRequest request) {
     long start = scheduler.nanos();
     Intake intake = intake(request.getRelaysCount() > 0);
-    long bytes = PieceLists.roomBytes(request.getFilesList());
+    long bytes = PieceLists.roomBytes(request);
     long lease =
         request.getLease() == 0 && bytes >= BankCaller.LARGE_PUT_BYTES
             ? intake.reserve(bytes, BankCalls.TRANSFER_TIMEOUT)
