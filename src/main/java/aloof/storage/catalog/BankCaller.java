@@ -53,8 +53,11 @@ public final class BankCaller {
   /** A caller may have this much on its way to a machine without asking, which is another call. */
   private static final long UNASKED_BYTES = 3 << 20;
 
-  /** In a large load most take longer than half a second, and a ping would go with each. */
-  private static final Duration PING_LARGE_PUT_AFTER = Duration.ofMillis(1500);
+  /**
+   * In a large load most take longer than half a second, and a ping would go with each. A quick one
+   * waits this long for a late third copy anyway.
+   */
+  private static final Duration PING_SLOW_PUT_AFTER = Duration.ofMillis(1500);
 
   /** How long the catalog, or enough machines for a load, may be missing before a call fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -122,7 +125,7 @@ public final class BankCaller {
     return await(
         address,
         network.call(address, BankCalls.PUT, put, BankCalls.TRANSFER_TIMEOUT),
-        large ? PING_LARGE_PUT_AFTER : PING_AFTER,
+        large || put.getQuick() ? PING_SLOW_PUT_AFTER : PING_AFTER,
         down);
   }
 
