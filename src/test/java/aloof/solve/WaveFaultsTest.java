@@ -41,6 +41,35 @@ class WaveFaultsTest {
 
   @Property(tries = 8, seed = "20270110", shrinking = ShrinkingMode.OFF)
   void failoversAndStandInsChangeNoList(@ForAll long seed) {
+    playNights(seed, WaveFaultsTest::check);
+  }
+
+  /** The audit is given the list without its first record, which only the sample can find. */
+  @Property(tries = 4, seed = "20270111", shrinking = ShrinkingMode.OFF)
+  void norAClassicListOrAnAudit(@ForAll long seed) {
+    playNights(
+        seed,
+        (consortium, pool, question) -> {
+          if (question.hasNeighborsBefore() || question.getPerBank() == 0) {
+            var audit = question.clone().setMethod(Question.Method.AUDIT).clearPerBank();
+            List<Entry> list = pool.list(question.build());
+            list.stream()
+                .skip(1)
+                .forEach(one -> audit.getAuditBuilder().addSuspects(one.toMessage()));
+            audit.getAuditBuilder().setSample(30_000);
+            list.forEach(one -> audit.getAuditBuilder().setFloor(one.score()));
+            check(consortium, pool, audit);
+          } else {
+            check(consortium, pool, question.setMethod(Question.Method.CLASSIC).setBatch(64));
+          }
+        });
+  }
+
+  private interface Check {
+    void accept(MemoryConsortium consortium, Pool pool, Question.Builder question);
+  }
+
+  private static void playNights(long seed, Check check) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Integer> sizes = SIZES.get(random.nextInt(SIZES.size()));
     Schema schema = Schema.numbered(new int[] {1, 2, 3, 7, 40}[random.nextInt(5)], false);
@@ -60,7 +89,7 @@ class WaveFaultsTest {
         Question.Builder question = question(random).setTop(top).setNeighbors(k);
         if (pool.neighbors(question.build()).size() > k) {
           harass(consortium, new Random(random.nextLong()));
-          check(consortium, pool, question);
+          check.accept(consortium, pool, question);
         }
       }
     }
