@@ -9,6 +9,7 @@ import aloof.index.build.Revision;
 import aloof.index.build.Rota;
 import aloof.index.build.Segment;
 import aloof.index.build.Unit;
+import aloof.index.search.Index;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,6 +41,27 @@ final class Rewriter {
   void tidy() {
     Rota.due(base, revision.pieces(), background)
         .forEach(segment -> rewrite(segment, new BitSet()));
+    saver.save(background);
+  }
+
+  /**
+   * The same, but runs get all at once, with its masks and its fringe. A night that comes meanwhile
+   * finds those of the old base, and the work is lost.
+   */
+  void tidyAside() {
+    List<Segment> due = Rota.due(base, revision.pieces(), background);
+    for (Segment segment : due) {
+      background.check();
+      revision.rewrite(segment);
+      revision.continueFrom(saver.filed(revision.base()));
+    }
+    if (!due.isEmpty()) {
+      Index index = Index.of(revision, null, background);
+      index.prepare(background);
+      if (!slot.replace(base, index)) {
+        throw new GaveWay();
+      }
+    }
     saver.save(background);
   }
 

@@ -158,23 +158,32 @@ final class Slot {
 
   /** Waits for its turn. Does nothing, and says so, if the kept base has changed meanwhile. */
   boolean replace(Base expected, Base next) {
-    return change(base -> base.hasSegmentsOf(expected) ? next : null);
+    return change(old -> old.base.hasSegmentsOf(expected) ? old.with(next) : null);
+  }
+
+  /** The same with a base's index, from which runs then start. */
+  boolean replace(Base expected, Index next) {
+    return change(
+        old ->
+            old.base.hasSegmentsOf(expected)
+                ? new Kept(next.base(), old.schema, next, old.position, old.builtIn)
+                : null);
   }
 
   /** Waits for its turn, and has later runs take some blocks from their copies. */
   void useCopies(Map<Blocks, FileBlocks> copies) {
-    change(base -> base.in(copies));
+    change(old -> old.with(old.base.in(copies)));
   }
 
-  private boolean change(Function<Base, @Nullable Base> change) {
+  private boolean change(Function<Kept, @Nullable Kept> change) {
     return turns.take(
         () -> {
           Kept old = kept();
-          Base next = old == null ? null : change.apply(old.base);
-          if (old == null || next == null) {
+          Kept next = old == null ? null : change.apply(old);
+          if (next == null) {
             return false;
           }
-          keep(old.with(next));
+          keep(next);
           return true;
         });
   }

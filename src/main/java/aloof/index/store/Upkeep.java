@@ -36,6 +36,9 @@ final class Upkeep {
    */
   private static final double OVERGROWN = 9 / 8.0;
 
+  /** Tidying that was lost this often goes unit by unit, which no night undoes. */
+  private static final int MOST_TRIES_ASIDE = 3;
+
   /** It gives way to nights for this long, and so do a stand-in's indexes. */
   private static final Duration TIDYING_DELAY = Duration.ofMinutes(15);
 
@@ -68,6 +71,7 @@ final class Upkeep {
   private long residentAt;
 
   private long revision = -1;
+  private int triesAside;
 
   /** Whether what is kept is known to be of the newest records. */
   private boolean current;
@@ -274,7 +278,8 @@ final class Upkeep {
     saver.save(yielding(() -> isBusy() && !deadline.admits()));
     if (tidying) {
       BooleanSupplier inTheWay = () -> !mayTidy.getAsBoolean();
-      refresh(false, false, false, inTheWay).ifPresent(newest -> tidy(newest, inTheWay));
+      refresh(false, false, false, inTheWay)
+          .ifPresent(newest -> tidy(newest, own && !pressing, inTheWay));
     }
     Slot.Kept kept = slot.kept();
     if (!own && kept != null && !node.stage().inRun()) {
@@ -282,12 +287,18 @@ final class Upkeep {
     }
   }
 
-  private void tidy(Newest newest, BooleanSupplier inTheWay) {
+  private void tidy(Newest newest, boolean aside, BooleanSupplier inTheWay) {
     if ((overgrown || newest.revision.needsBuild()) && saver.hasRoom(newest.shard)) {
       renew(newest);
       return;
     }
-    new Rewriter(slot, saver, newest.revision, newest.base, yielding(inTheWay)).tidy();
+    var rewriter = new Rewriter(slot, saver, newest.revision, newest.base, yielding(inTheWay));
+    if (aside && triesAside++ < MOST_TRIES_ASIDE) {
+      rewriter.tidyAside();
+    } else {
+      rewriter.tidy();
+    }
+    triesAside = 0;
     backlog = newest.revision.backlog();
     tidiedBacklog = backlog;
     overgrown = false;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.build.Base;
 import aloof.index.search.Index;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
@@ -321,6 +322,28 @@ class IndexerTest extends SimulatedIndexer {
     restart();
     assertEquals(0, run());
     idle(3);
+    assertNoLitter();
+  }
+
+  @Test
+  void aNightThatInterruptsTidyingFindsTheOldBaseUntilThatHasHappenedThrice() {
+    idle(3);
+    IntStream.range(0, 5).forEach(_ -> node.nextNightWithoutErasure());
+    idle(3);
+    Base old = open().base();
+    List<Boolean> kept = new ArrayList<>();
+    for (int night = 0; night < 4; night++) {
+      node.inNight = false;
+      whenWriting = () -> node.inNight = true;
+      idle(30);
+      assertTrue(node.inNight, "tidying has begun");
+      kept.add(open().base().hasSegmentsOf(old));
+      assertEquals(0, run());
+    }
+    assertEquals(List.of(true, true, true, false), kept);
+    whenWriting = () -> {};
+    node.inNight = false;
+    idle(30);
     assertNoLitter();
   }
 

@@ -38,6 +38,7 @@ abstract class SimulatedIndexer {
   SimProcess process;
   Indexer indexer;
   long writtenBytes;
+  Runnable whenWriting = () -> {};
 
   /** The process dies when this has been counted down by changes to the disk. */
   int stepsToLive = -1;
@@ -59,6 +60,9 @@ abstract class SimulatedIndexer {
             (_, method, arguments) -> {
               writtenBytes +=
                   method.getName().equals("write") ? ((ByteString) arguments[1]).size() : 0;
+              if (method.getName().equals("write")) {
+                whenWriting.run();
+              }
               try {
                 return method.invoke(mounted, arguments);
               } catch (InvocationTargetException e) {
