@@ -63,9 +63,6 @@ public final class BankClient {
    */
   private static final long BUNDLE_UNDER_BYTES = 384 << 10;
 
-  /** About the most that one machine loads in a night. */
-  private static final long PEAK_DAY_BYTES = 150 << 20;
-
   /**
    * An undo's receipt.
    *
@@ -175,7 +172,7 @@ public final class BankClient {
     Target target = Target.following(state(), peers, scheduler).get();
     Placement placement = target.placement();
     Stream<BankMachine> machines =
-        placement.partitions() * bundleUnderBytes <= PEAK_DAY_BYTES
+        placement.partitions() < Load.NIGHTS_BUNDLED
             ? placement.candidates(0).stream()
             : target.ledFromHere(0, peers).stream().flatMap(p -> placement.holders(p).stream());
     return machines.map(BankMachine::getAddress).distinct().toList();

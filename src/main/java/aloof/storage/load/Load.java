@@ -63,6 +63,12 @@ public final class Load implements AutoCloseable {
   /** A load of fewer pieces than this gains little from a bundle. */
   private static final int LEAST_BUNDLED = 4;
 
+  /**
+   * From this many partitions on, a night's load is bundled at any size. Pieces would have every
+   * loader queue at the slowest machine, and a bundle meets only two.
+   */
+  static final int NIGHTS_BUNDLED = 128;
+
   /** A piece passes two machines and waits for three disks, so one core keeps many busy. */
   private static final int MOST_SENDING = 16;
 
@@ -505,8 +511,9 @@ public final class Load implements AutoCloseable {
     List<RowRouter.Draft> rest = router.drain();
     // Then there is at most one piece for each partition.
     boolean whole = pieces.isEmpty() && sending.isEmpty();
-    boolean small =
-        whole && rest.size() >= LEAST_BUNDLED && bytes(rest) < bundleUnderBytes * rest.size();
+    boolean wide = awaited && bundleUnderBytes > 0 && rest.size() >= NIGHTS_BUNDLED;
+    boolean small = rest.size() >= LEAST_BUNDLED && bytes(rest) < bundleUnderBytes * rest.size();
+    boolean bundled = whole && (small || wide);
     boolean local = whole && bytes(rest) >= LEAST_LOCAL_BYTES;
     if (whole) {
       uploader.hurry();
@@ -522,14 +529,14 @@ public final class Load implements AutoCloseable {
     rest.sort(
         Comparator.comparing(draft -> placement.holders(draft.partition()).getFirst().getName()));
     List<List<RowRouter.Draft>> groups =
-        groups(rest, small ? MAX_BUNDLE_BYTES : PieceBuilder.MAX_BYTES / 4);
+        groups(rest, bundled ? MAX_BUNDLE_BYTES : PieceBuilder.MAX_BYTES / 4);
     rest.clear();
-    if (!small) {
+    if (!bundled) {
       // Loaders that finish together would otherwise all turn to the same machines.
       Collections.rotate(groups, Math.floorMod(scheduler.randomLong(), groups.size() + 1));
     }
     List<Integer> near =
-        small && local ? target.get().ledFromHere(uploader.ticket(), peers) : List.of();
+        bundled && local ? target.get().ledFromHere(uploader.ticket(), peers) : List.of();
     while (!groups.isEmpty()) {
       // Machines' nth partitions have different second holders, so their copies spread evenly.
       // Otherwise loads take turns at keeping bundles, since tickets count up.
@@ -540,7 +547,7 @@ public final class Load implements AutoCloseable {
               : near.get(turn % near.size());
       send(
           groups.removeLast(),
-          small ? slices -> List.of(Bundle.pack(slices, home)) : UnaryOperator.identity());
+          bundled ? slices -> List.of(Bundle.pack(slices, home)) : UnaryOperator.identity());
     }
   }
 

@@ -74,11 +74,15 @@ final class Intake {
     try {
       return work.get();
     } finally {
-      synchronized (this) {
-        held.remove(number);
-      }
-      grant();
+      release(number);
     }
+  }
+
+  void release(long number) {
+    synchronized (this) {
+      held.remove(number);
+    }
+    grant();
   }
 
   private synchronized void grant() {

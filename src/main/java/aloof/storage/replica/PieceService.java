@@ -112,10 +112,13 @@ public final class PieceService {
         request.getLease() == 0 && bytes >= BankCaller.LARGE_PUT_BYTES
             ? intake.reserve(bytes, BankCalls.TRANSFER_TIMEOUT)
             : request.getLease();
-    return intake.use(lease, () -> storeAndRelay(request, start));
+    return intake.use(lease, () -> storeAndRelay(request, start, () -> intake.release(lease)));
   }
 
-  private PutReply storeAndRelay(PutRequest request, long start) {
+  /**
+   * @param release frees the request's room early
+   */
+  private PutReply storeAndRelay(PutRequest request, long start, Runnable release) {
     List<PutRequest.Relay> relays = request.getRelaysList();
     Map<PutRequest.Relay, Copy> begun = new LinkedHashMap<>();
     relays.stream().filter(to -> !to.getSpare()).forEach(to -> begun.put(to, begin(to, request)));
@@ -124,6 +127,10 @@ public final class PieceService {
         quick
             ? scheduler.fork("store", () -> store(request, start))
             : CompletableFuture.completedFuture(store(request, start));
+    if (request.getQuick()) {
+      // Or all its loaders would wait here while one request waits for a slow machine.
+      var _ = stored.whenComplete((_, _) -> release.run());
+    }
     int files = request.getFilesCount();
     Copy own = copy(self, IntStream.range(0, files).boxed().toList(), request, stored);
     Supplier<List<Copy>> copies =

@@ -82,6 +82,9 @@ public final class Repairer {
         break;
       }
       Set<PieceName> waiting = all ? Set.of() : thirds.mayWait(absent(view, own), view, down);
+      if (waiting.size() == inventory(view).getMissing()) {
+        break;
+      }
       // Oldest first, because a run that needs the same partition fetches from the other end.
       List<PieceRef> missing =
           fetcher.missing(view.partition(partition).getPiecesList()).stream()

@@ -293,4 +293,18 @@ class DayLoadTest {
       }
     }
   }
+
+  @Test
+  void aLargeBanksNightIsBundledEvenAtThePeak() {
+    SimBank bank = new SimBank(1, 32, Schema.numbered(400, false));
+    bank.steps.local = bank.name(5);
+    try (Load load = bank.client.load("peak")) {
+      load.awaitedByLists();
+      load.add(bank.zeros(0, 34_000));
+      assertEquals(34_000, load.commit().getAdded());
+    }
+    // Each partition has over 384 KiB.
+    assertTrue(bank.client.health().getBytes() > (384L << 10) * bank.bank().partitions());
+    assertEquals(4, bank.bank().head().getBundlesCount());
+  }
 }
