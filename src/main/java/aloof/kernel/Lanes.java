@@ -47,9 +47,9 @@ final class Lanes {
     return IntVector.fromArray(I, KEEP, LANES - Math.min(lanes, LANES));
   }
 
-  static FloatVector gap(float[] rows, int row, float[] centers, int center, IntVector keep) {
-    return load(rows, row)
-        .sub(load(centers, center))
+  static FloatVector gap(float[] left, int leftAt, float[] right, int rightAt, IntVector keep) {
+    return load(left, leftAt)
+        .sub(load(right, rightAt))
         .reinterpretAsInts()
         .and(keep)
         .reinterpretAsFloats();
