@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import java.lang.ref.Reference;
 import aloof.ingest.table.Declared;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
@@ -16,10 +15,10 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /** Has the JVM compile a load's code, on generated records that go nowhere. */
