@@ -8,6 +8,7 @@ import aloof.index.build.Margins;
 import aloof.index.build.Threshold;
 import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds on scores from a record's own cell. Any k other records bound a score from above, and the
@@ -95,12 +96,14 @@ final class CellBounds {
    * same goes for their mean error.
    */
   void byMoments(int cell, long[] items, int from, int to, Ranking into) {
-    int core = cell == index.shape.wildCell() ? -1 : neighbors.inner(cell, k + 1);
+    boolean wild = cell == index.shape.wildCell();
+    boolean gathered = !wild && isTooSmall(cell, k + 1);
+    int core = wild || gathered ? -1 : neighbors.inner(cell, k + 1);
     coreQueue.add(core, core < 0 ? 0 : neighbors.end(cell) - core);
     for (int i = from; i < to; i++) {
       queue.add(Ranked.number(items[i]) / WIDTH, 1);
     }
-    Moments moments = core < 0 ? null : moments(cell, core);
+    Moments moments = gathered ? gatheredMoments(cell) : core < 0 ? null : moments(cell, core);
     for (int i = from; i < to; i++) {
       int slot = Ranked.number(items[i]);
       queue.next(block);
@@ -109,9 +112,9 @@ final class CellBounds {
       if (moments != null) {
         Kernel.ACTIVE.scanOne(
             layout, block.data, block.live, centered, 0, moments.meanNorm(), out, 0);
-        double span = (double) block.reach + neighbors.reach(core);
+        double span = (double) block.reach + moments.reach();
         doubt = (index.shape.margins().gamma() + WIDTH * 0x1p-24) * span * span;
-        factor = mayBeAmong(slot, core) ? moments.rows() / (moments.rows() - 1.0) : 1;
+        factor = mayBeAmong(slot, moments.first()) ? moments.rows() / (moments.rows() - 1.0) : 1;
       }
       for (int bits = selection.rows(slot / WIDTH); bits != 0; bits &= bits - 1) {
         int row = Integer.numberOfTrailingZeros(bits);
@@ -131,12 +134,14 @@ final class CellBounds {
     }
   }
 
-  private record Moments(int rows, float meanNorm, double error) {}
+  /** Whether many neighbors are wanted, and the inner half of a cell lacks this many rows. */
+  private boolean isTooSmall(int cell, int rows) {
+    return k > Pool.LOAN && neighbors.inner(cell, 2 * rows) < 0;
+  }
 
-  /**
-   * Also leaves the core's mean in {@code centered}, as a query. Each block is summed in float32,
-   * which adds at most {@code WIDTH} roundings to a square's terms.
-   */
+  /** {@code first} is the outermost of the cell's own blocks in the core. */
+  private record Moments(int rows, float meanNorm, double error, int first, double reach) {}
+
   private Moments moments(int cell, int core) {
     double[] sums = new double[stride + 1];
     int rows = 0;
@@ -144,21 +149,53 @@ final class CellBounds {
     for (int b = core; b < neighbors.end(cell); b++) {
       coreQueue.next(block);
       Kernel.ACTIVE.decode(layout, block.data, block.live, own, 0);
-      for (int f = 0; f <= stride; f++) {
-        // Dead rows have infinite norms.
-        sums[f] +=
-            Kernel.ACTIVE.sumUnder(
-                own, stride * WIDTH, WIDTH, Float.POSITIVE_INFINITY, own, f * WIDTH);
-      }
+      addUp(own, 0, sums);
       for (int bits = block.live; bits != 0; bits &= bits - 1) {
         errors += index.shape.error(cell, block.data, Integer.numberOfTrailingZeros(bits));
         rows++;
       }
     }
+    return new Moments(rows, center(sums, rows), errors / rows, core, neighbors.reach(core));
+  }
+
+  /** Of a core from several cells. Null if those have too few rows. */
+  private @Nullable Moments gatheredMoments(int cell) {
+    pool.gather(cell, k + 1);
+    if (pool.rows <= k) {
+      return null;
+    }
+    double[] sums = new double[stride + 1];
+    double coarse = 0;
+    for (int b = 0, at = 0; b < pool.blocks; b++, at += layout.tileFloats()) {
+      addUp(pool.tile, at, sums);
+      coarse += sumLive(pool.tile, at, pool.coarseness, b * WIDTH);
+    }
+    double error =
+        index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / pool.rows)) + pool.slack;
+    return new Moments(pool.rows, center(sums, pool.rows), error, pool.first, pool.reach);
+  }
+
+  /**
+   * A block is summed in float32, which adds at most {@code WIDTH} roundings to a square's terms.
+   */
+  private void addUp(float[] tile, int at, double[] sums) {
+    for (int f = 0; f <= stride; f++) {
+      sums[f] += sumLive(tile, at, tile, at + f * WIDTH);
+    }
+  }
+
+  /** Dead rows have infinite norms. */
+  private float sumLive(float[] tile, int at, float[] terms, int from) {
+    return Kernel.ACTIVE.sumUnder(
+        tile, at + stride * WIDTH, WIDTH, Float.POSITIVE_INFINITY, terms, from);
+  }
+
+  /** Leaves the core's mean in {@code centered}, as a query, and returns its mean squared norm. */
+  private float center(double[] sums, int rows) {
     for (int f = 0; f < stride; f++) {
       centered[f] = (float) (-2 * sums[f] / rows);
     }
-    return new Moments(rows, (float) (sums[stride] / rows), errors / rows);
+    return (float) (sums[stride] / rows);
   }
 
   /**
@@ -167,9 +204,14 @@ final class CellBounds {
    * error.
    */
   void byPool(int cell, int rows, int lenders, long[] items, int from, int to, Ranking into) {
-    pool.fill(cell, rows);
-    // Fetching a lender's rows costs about what it saves one record.
-    pool.borrow(cell, Math.min(lenders, to - from));
+    int gathered = lenders == 0 ? 2 * k : 6 * k;
+    if (isTooSmall(cell, gathered)) {
+      pool.gather(cell, gathered);
+    } else {
+      pool.fill(cell, rows);
+      // Fetching a lender's rows costs about what it saves one record.
+      pool.borrow(cell, Math.min(lenders, to - from));
+    }
     int count = pool.blocks;
     if (out.length < GROUP * count * WIDTH) {
       out = new float[GROUP * pool.coarseness.length];

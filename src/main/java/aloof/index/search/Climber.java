@@ -146,9 +146,9 @@ public final class Climber {
     reach.nanos = scheduler.cpuNanos() - start;
   }
 
-  /** The cells that one of the two probes looks at. */
+  /** The cells that one of the two probes looks at. Many neighbors lie less scattered than few. */
   public static int probeCells(int probe, int k) {
-    return (probe == 0 ? 4 : 32) * breadth(k);
+    return (probe == 0 ? 4 : 32) * (int) Math.ceil(Math.sqrt(breadth(k)));
   }
 
   /** A larger k needs this many times the rows to choose its neighbors from. */

@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 final class Pool {
   /** The rows that another cell lends. Its outer ones are rarely anyone's neighbors. */
-  private static final int LOAN = Trainer.CELL_RECORDS / 8;
+  static final int LOAN = Trainer.CELL_RECORDS / 8;
 
   /** Fewer don't pay for finding them. */
   private static final int LEAST_LENDERS = 8;
@@ -30,6 +30,9 @@ final class Pool {
   float[] coarseness = {};
 
   int blocks;
+
+  /** How many live rows those have. */
+  int rows;
 
   /** The outermost of the cell's own blocks that are here. */
   int first;
@@ -57,11 +60,41 @@ final class Pool {
   }
 
   /** Starts afresh with about this many of a cell's own rows. */
-  void fill(int cell, int rows) {
+  void fill(int cell, int wanted) {
+    start(cell, Math.max(cells.first(cell), cells.inner(cell, wanted)));
+  }
+
+  /**
+   * Starts afresh with the inner halves of a cell and of the nearest others, until it has about
+   * this many rows. That is for more neighbors than a cell has.
+   */
+  void gather(int cell, int wanted) {
+    start(cell, half(cell));
+    if (cell == shape.wildCell() || shape.anchors()[cell] != null) {
+      return;
+    }
+    int most = 4 * Math.ceilDiv(wanted, Trainer.CELL_RECORDS) + LEAST_LENDERS;
+    long[] near = new long[nearCells.find(shape.centers(), cell * layout.stride(), most)];
+    Arrays.setAll(near, i -> Ranked.item(nearCells.square(i), nearCells.cell(i)));
+    Arrays.sort(near);
+    for (int i = 0; i < near.length && rows < wanted; i++) {
+      int lender = Ranked.number(near[i]);
+      if (lender != cell && shape.anchors()[lender] == null && half(lender) < cells.end(lender)) {
+        take(cell, lender, half(lender));
+      }
+    }
+  }
+
+  private int half(int cell) {
+    return (cells.first(cell) + cells.end(cell)) / 2;
+  }
+
+  private void start(int cell, int from) {
     blocks = 0;
+    rows = 0;
     slack = 0;
-    first = Math.max(cells.first(cell), cells.inner(cell, rows));
-    reach = cells.reach(first);
+    first = from;
+    reach = first < cells.end(cell) ? cells.reach(first) : 0;
     add(cell, first);
   }
 
@@ -83,17 +116,20 @@ final class Pool {
     }
   }
 
+  private void borrow(int cell, int lender, double radius) {
+    int from = cells.inner(lender, LOAN);
+    // A much wider cell would raise the margins of all rows.
+    if (from >= 0 && cells.reach(from) <= 2 * radius) {
+      take(cell, lender, from);
+    }
+  }
+
   /**
    * Rounding the gap between the centers, and then its sum with an offset, each move a row by at
    * most u times the new reach. Its norm is summed afresh, so {@link Margins} holds for its
    * squares.
    */
-  private void borrow(int cell, int lender, double radius) {
-    int from = cells.inner(lender, LOAN);
-    // A much wider cell would raise the margins of all rows.
-    if (from < 0 || cells.reach(from) > 2 * radius) {
-      return;
-    }
+  private void take(int cell, int lender, int from) {
     int stride = layout.stride();
     float[] centers = shape.centers();
     float square =
@@ -118,6 +154,7 @@ final class Pool {
     queue.add(from, cells.end(cell) - from);
     for (; blocks < needed; blocks++) {
       Block block = queue.next();
+      rows += Integer.bitCount(block.live);
       Kernel.ACTIVE.decode(layout, block.data, block.live, tile, blocks * layout.tileFloats());
       Kernel.ACTIVE.coarseness(layout, block.data, coarseness, blocks * WIDTH);
     }
