@@ -22,6 +22,8 @@ final class FringeProbe {
   private static final int TILES_A_CELL = 5;
   private static final double GROUPS_A_CELL = 0.7;
 
+  private static final int FIRST_TILES = 16;
+
   /** A small part gets this share of the effort, since a new group's rows are all there. */
   private static final double LEAST_SHARE = 1 / 6.0;
 
@@ -87,7 +89,16 @@ final class FringeProbe {
     }
     wanted = (int) Math.min(part.tileCount, Math.ceil(TILES_A_CELL * cells));
     tiles = tiles.length < wanted ? new int[wanted] : tiles;
-    chosen = pick(chosen, FAR, wanted, tiles);
+    // The best few shrink the radius, which lets the others be given up early.
+    int first = wanted > 2 * FIRST_TILES ? FIRST_TILES : wanted;
+    scanBest(part, chosen, first, best);
+    if (first < wanted) {
+      scanBest(part, chosen, wanted - first, best);
+    }
+  }
+
+  private void scanBest(Boxes part, int heads, int wanted, Nearest best) {
+    int chosen = pick(heads, FAR, wanted, tiles);
     for (int from = 0; from < chosen; from += ROWS) {
       scan(part, from, Math.min(ROWS, chosen - from), best);
     }
@@ -135,6 +146,7 @@ final class FringeProbe {
   private void scan(Boxes part, int from, int count, Nearest best) {
     for (int i = 0; i < count; i++) {
       int place = tiles[from + i];
+      keys[place] = (byte) FAR;
       scanner.set(i, groups[place / ROWS] * ROWS + place % ROWS);
     }
     int most = query.limit(best.radius);

@@ -129,6 +129,7 @@ public final class SearchNight {
     List<Query> home = queries(3, 30_000, q -> 1 << (2 * (q % 3)));
     List<Query> abroad = queries(1, 70_000, _ -> 64);
     List<Query> exact = queries(1, 18_000, _ -> 1000);
+    search("a bank of 3 at home", queries(10, 2000, _ -> 3), 0, 2000);
     for (int batch : new int[] {4000, 250}) {
       double all =
           bounds
