@@ -22,7 +22,6 @@ import aloof.storage.load.Load;
 import aloof.storage.load.StripCheck;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
-import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
@@ -236,8 +235,10 @@ public final class Loader {
   private Receipt generated(
       Slice.Span rows, Path folder, boolean delete, Function<Slice.Span, Batch> make) {
     Schema schema = bank.schema();
-    if (schema.size() != Generator.FEATURES || schema.textIds()) {
-      throw new Refusal("Generated records need a schema of 40 features and integer ids.");
+    int features = rows.data().schema().size();
+    if (schema.size() != features || schema.textIds()) {
+      throw new Refusal(
+          "Generated records need a schema of " + features + " features and integer ids.");
     }
     return withLoad(
         (delete ? "delete " : "add ") + rows,

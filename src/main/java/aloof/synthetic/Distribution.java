@@ -2,8 +2,10 @@ package aloof.synthetic;
 
 import static aloof.synthetic.Generator.FEATURES;
 
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * and a seat among its own bank's. A later record has those of the one that it replaces.
  */
 final class Distribution {
+  /** The night on which most of the first bank's arrivals are nearly equal. */
+  static final int BURST_NIGHT = 3;
+
+  private static final double BURST_SHARE = 0.8;
+
   private static final int PLANTS = 1500;
   private static final int VISITORS = 6000;
 
@@ -34,6 +41,7 @@ final class Distribution {
   private final StratifiedMarks visitors;
   private final Plans plans;
   private final Payments payments;
+  private final Supplier<Topics> topics;
   private final int firstNightsDays;
   private final @Nullable SmallGroups smallGroups;
 
@@ -55,6 +63,7 @@ final class Distribution {
     visitors = StratifiedMarks.of(~seed - 1, Math.min(VISITORS, records / 10), records);
     plans = new Plans(~seed - 3, records);
     payments = new Payments(~seed - 4, bankSizes, calendar);
+    topics = Suppliers.memoize(() -> new Topics(workload.features()));
     firstNightsDays = calendar.days();
     smallGroups =
         switch (workload) {
@@ -94,6 +103,8 @@ final class Distribution {
     switch (workload) {
       case CARDS, TINY_BANK, NICHES, COPIES, CUBE -> card(bank, day, dice, into);
       case PAYMENTS -> payments.draw(bank, date, dice, into);
+      case BURST -> burst(bank, day, dice, into);
+      case VECTORS_128, VECTORS_256 -> topics.get().draw(dice, into);
       // Plants this far out hold the cut-off near 900 at any size.
       case GROUPS, VISITORS -> plant(groups[bank].draw(dice), position, day, 3.2, dice, into);
       case PLANTED -> plant(groups[bank].draw(dice), position, day, 1.2, dice, into);
@@ -133,6 +144,22 @@ final class Distribution {
     }
     for (int f = 6; f < 14; f++) {
       into[f] = (float) Math.max(0, Math.round(into[f]));
+    }
+  }
+
+  /**
+   * As when stolen cards are tried at one shop: far from all others, and alike but in three
+   * features.
+   */
+  private void burst(int bank, int day, SplitMix dice, float[] into) {
+    if (bank != 0 || day != BURST_NIGHT - 1 || dice.nextDouble() >= BURST_SHARE) {
+      card(bank, day, dice, into);
+      return;
+    }
+    Arrays.fill(into, 0);
+    new SplitMix(seed, -1).jitter(4, into);
+    for (int f = FEATURES - 3; f < FEATURES; f++) {
+      into[f] += (float) (0.02 * dice.nextGaussian());
     }
   }
 

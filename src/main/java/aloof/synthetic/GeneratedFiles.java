@@ -1,10 +1,9 @@
 package aloof.synthetic;
 
-import static aloof.synthetic.Generator.FEATURES;
-
 import aloof.ingest.parquet.PlainWriter;
 import aloof.ingest.table.FileErrors;
 import aloof.ingest.table.Parallel;
+import aloof.model.Schema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -94,7 +93,7 @@ public final class GeneratedFiles {
 
   private static void writeSpan(Slice.Span rows, boolean times, Path file, LongConsumer progress)
       throws IOException {
-    try (var writer = new PlainWriter(file, type(times))) {
+    try (var writer = new PlainWriter(file, type(rows.data().schema(), times))) {
       List<PlainWriter.Pages> group = new ArrayList<>();
       var pages =
           Parallel.map(
@@ -112,10 +111,10 @@ public final class GeneratedFiles {
     }
   }
 
-  private static MessageType type(boolean times) {
+  private static MessageType type(Schema schema, boolean times) {
     var type = Types.buildMessage();
     type.required(PrimitiveTypeName.INT64).named("id");
-    for (var feature : Generator.SCHEMA.features()) {
+    for (var feature : schema.features()) {
       type.required(PrimitiveTypeName.FLOAT).named(feature.name());
     }
     if (times) {
@@ -132,10 +131,11 @@ public final class GeneratedFiles {
     float[] values = span.values();
     List<ByteBuffer> pages = new ArrayList<>();
     pages.add(page(ids));
-    for (int f = 0; f < FEATURES; f++) {
+    int features = span.data().schema().size();
+    for (int f = 0; f < features; f++) {
       ByteBuffer page = page(ids.length * Float.BYTES);
       for (int row = 0; row < ids.length; row++) {
-        page.putFloat(values[row * FEATURES + f]);
+        page.putFloat(values[row * features + f]);
       }
       pages.add(page);
     }

@@ -19,13 +19,17 @@ import java.util.stream.IntStream;
  * part as a plant or as a small group's member, so that their numbers stay the same.
  */
 public final class Generator {
+  /** Of all workloads but the vectors. */
   public static final int FEATURES = 40;
+
   public static final Schema SCHEMA = Schema.numbered(FEATURES, false);
 
   private static final long TINY_BANK_RECORDS = 2000;
   private static final long MAX_RECORDS = 1_000_000_000_000L;
 
   private final String description;
+  private final Schema schema;
+  private final boolean bursts;
   private final long seed;
   private final int banks;
   private final long[] starts;
@@ -46,6 +50,8 @@ public final class Generator {
     if (records < 0 || records > MAX_RECORDS) {
       throw new Refusal("The number of records must be between 0 and 10^12, not " + records + ".");
     }
+    schema = Schema.numbered(workload.features(), false);
+    bursts = workload == Workload.BURST;
     this.seed = seed;
     this.timeline = timeline;
     banks = shares.weights().size();
@@ -60,7 +66,7 @@ public final class Generator {
     } else {
       volumes = new Volumes(timeline, _ -> 1);
       ids = LongUnaryOperator.identity();
-      events = _ -> "";
+      events = night -> bursts && night == Distribution.BURST_NIGHT ? "a burst" : "";
       bankInCents = _ -> -1;
     }
     distribution =
@@ -85,6 +91,10 @@ public final class Generator {
   /** Bank 0 is {@code bank-01}. */
   public static String bankName(int bank) {
     return String.format(Locale.ROOT, "bank-%02d", bank + 1);
+  }
+
+  public Schema schema() {
+    return schema;
   }
 
   public int banks() {
@@ -157,6 +167,11 @@ public final class Generator {
     return night > 1 && bankInCents.applyAsInt(night) == bank;
   }
 
+  /** Whether a load would refuse the bank's arrivals of that night as unlike its records. */
+  public boolean drifts(int bank, int night) {
+    return sendsCents(bank, night) || (bursts && bank == 0 && night >= Distribution.BURST_NIGHT);
+  }
+
   /** Ids interleave the banks, so that ties do too. No two banks share one. */
   public long id(int bank, long row) {
     return ids.applyAsLong(row * banks + bank);
@@ -165,7 +180,7 @@ public final class Generator {
   /** Writes {@code rows} records, one after another, to the start of {@code into}. */
   public void fill(int bank, long fromRow, int rows, float[] into) {
     var dice = new SplitMix(0, 0);
-    float[] record = new float[FEATURES];
+    float[] record = new float[schema.size()];
     long count = count(bank);
     for (int i = 0; i < rows; i++) {
       long row = fromRow + i;
@@ -173,7 +188,7 @@ public final class Generator {
       long position = starts[bank] + seat;
       dice.restart(seed, row / count * records() + position);
       distribution.draw(bank, seat, position, volumes.day(count, row), dice, record);
-      System.arraycopy(record, 0, into, i * FEATURES, FEATURES);
+      System.arraycopy(record, 0, into, i * record.length, record.length);
     }
   }
 

@@ -1,7 +1,5 @@
 package aloof.synthetic;
 
-import static aloof.synthetic.Generator.FEATURES;
-
 import aloof.model.Refusal;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -30,7 +28,7 @@ public record Slice(Generator data, int bank, int index, int parts) {
     }
 
     public float[] values() {
-      float[] values = new float[Math.toIntExact(rows() * FEATURES)];
+      float[] values = new float[Math.toIntExact(rows() * data.schema().size())];
       data.fill(bank, from, (int) rows(), values);
       return values;
     }

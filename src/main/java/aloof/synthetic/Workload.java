@@ -21,7 +21,18 @@ public enum Workload {
   PAYMENTS,
   GROUPS,
   VISITORS,
-  CUBE;
+  CUBE,
+  BURST,
+  VECTORS_128,
+  VECTORS_256;
+
+  public int features() {
+    return switch (this) {
+      case VECTORS_128 -> 128;
+      case VECTORS_256 -> 256;
+      default -> Generator.FEATURES;
+    };
+  }
 
   /** The workload with this name on the command line, such as {@code one-hot}. */
   public static Workload named(String name) {

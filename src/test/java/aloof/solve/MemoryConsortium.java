@@ -439,7 +439,7 @@ final class MemoryConsortium implements Banks {
               node -> {
                 long from = first + count * node / nodes;
                 int rows = (int) (first + count * (node + 1) / nodes - from);
-                float[] values = new float[rows * Generator.FEATURES];
+                float[] values = new float[rows * generator.schema().size()];
                 generator.fill(bank, from, rows, values);
                 long[] ids =
                     LongStream.range(from, from + rows)
@@ -451,7 +451,7 @@ final class MemoryConsortium implements Banks {
                         new LiveRows(
                             new MemoryRows(
                                 "rows from " + from + " to " + (from + rows),
-                                Generator.FEATURES,
+                                generator.schema().size(),
                                 ids,
                                 values,
                                 null),

@@ -9,6 +9,7 @@ import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.proto.AuditPlan;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
@@ -106,8 +107,9 @@ class SolverCasesTest {
   }
 
   private static MemoryConsortium generated(String workload, int records, int banks) {
-    MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, banks, 2, SCHEDULER);
-    consortium.generate(new Generator(Workload.named(workload), 5, records, banks, true));
+    Generator data = new Generator(Workload.named(workload), 5, records, banks, true);
+    MemoryConsortium consortium = new MemoryConsortium(data.schema(), banks, 2, SCHEDULER);
+    consortium.generate(data);
     return consortium;
   }
 
@@ -117,9 +119,10 @@ class SolverCasesTest {
     MemoryConsortium consortium =
         generated(workload.name().toLowerCase(Locale.ROOT).replace('_', '-'), 9000, 3);
     consortium.cap = Long.MAX_VALUE;
+    Schema schema = Schema.numbered(workload.features(), false);
     assertEquals(
-        SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, 50).subList(0, 100),
-        consortium.run(question(100)).list());
+        SolverPropertiesTest.pooled(consortium, schema, 50).subList(0, 100),
+        consortium.run(question(100).setSchema(schema.toMessage())).list());
   }
 
   /** Some workloads put all of a record's neighbors into one bank, far beyond its share. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class GeneratorTest {
   static float[] rows(Generator data, int bank, long from, int count) {
-    float[] values = new float[count * FEATURES];
+    float[] values = new float[count * data.schema().size()];
     data.fill(bank, from, count, values);
     return values;
   }
@@ -30,7 +30,7 @@ class GeneratorTest {
     long from = data.count(1) - 500;
     float[] whole = rows(data, 1, from, 1000);
     assertArrayEquals(
-        Arrays.copyOfRange(whole, 333 * FEATURES, whole.length),
+        Arrays.copyOfRange(whole, 333 * workload.features(), whole.length),
         rows(new Generator(workload, 7, 4_200_000_000L, 14, true), 1, from + 333, 667));
     assertFalse(
         Arrays.equals(

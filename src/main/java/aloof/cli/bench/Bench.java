@@ -18,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Loads a running local cluster, and times and checks steps on it, printing a line for each. */
 final class Bench {
+  static final String OLDER = "neighbors-before=7d";
+
   private static final Duration QUIET_SPELL = Duration.ofSeconds(5);
 
   /** Of a core. An idle gateway takes about a fiftieth. */
@@ -40,6 +42,7 @@ final class Bench {
   }
 
   /**
+   * @param older whether a night's lists of the day have only older neighbors
    * @param expire whether the step next drops its oldest records by their times, not their ids
    * @param rest the least time for background work before each night, and after the last
    * @param check whether to compute each list by pooling too
@@ -49,6 +52,7 @@ final class Bench {
       int top,
       int neighbors,
       int perBank,
+      boolean older,
       Duration deadline,
       boolean expire,
       Duration rest,
@@ -123,7 +127,7 @@ final class Bench {
     List<List<?>> drops = new ArrayList<>();
     for (int bank = 0; bank < cluster.banks(); bank++) {
       List<?> load = workload().load(bank, night, cluster.scratch());
-      boolean drifts = refusesDrift && workload().data().sendsCents(bank, night);
+      boolean drifts = refusesDrift && workload().data().drifts(bank, night);
       loads.add(drifts ? List.of(load, "--accept-drift") : load);
       drops.add(
           expire ? workload().expiry(night) : workload().deletion(bank, night, cluster.scratch()));
@@ -156,7 +160,8 @@ final class Bench {
   /** One group, or two runs for a release before 0.5.0. */
   private List<ObjectNode> bothLists() {
     if (asksTogether) {
-      String day = workload().dayQuestion(night, settings.perBank());
+      String day =
+          workload().dayQuestion(night, settings.perBank()) + (settings.older() ? "," + OLDER : "");
       ObjectNode group = compute("lists", List.of("--question", "full", "--question", day));
       addOwnLists((ObjectNode) group.at("/lists/day"));
       BenchTable.printGroup(group);
@@ -312,7 +317,8 @@ final class Bench {
     Map<List<?>, JsonNode> digests = new HashMap<>();
     for (Timed timed : members(runs)) {
       JsonNode digest = timed.run().path("digest");
-      List<?> question = List.of(timed.night(), timed.run().path("since"));
+      List<?> question =
+          List.of(timed.night(), timed.run().path("since"), timed.run().path("neighborsBefore"));
       if (timed.is("passed")) {
         continue;
       }

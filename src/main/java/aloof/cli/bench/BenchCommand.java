@@ -104,6 +104,11 @@ final class BenchCommand implements Callable<Integer> {
   int perBank = Limits.USUAL_PER_BANK;
 
   @Option(
+      names = "--older",
+      description = "In a night, ask the day's lists with neighbors-before=7d.")
+  boolean older;
+
+  @Option(
       names = "--deadline",
       paramLabel = "TIME",
       converter = Span.class,
@@ -204,7 +209,14 @@ final class BenchCommand implements Callable<Integer> {
     cluster.up(List.of("--banks", sizes.size(), "--nodes", each, "--schema", schema, bankCap));
     // A bench asks many questions in a row, so only the cap holds.
     cluster.atAllBanks(_ -> List.of("policy", "--allowance", Long.MAX_VALUE));
-    var settings = new Bench.Settings(top, neighbors, perBank, deadline, expire, rest, check, out);
+    if (older) {
+      String question =
+          "top=%s,neighbors=%s,window=25h%s,%s"
+              .formatted(top, neighbors, perBank == 0 ? "" : ",per-bank=" + perBank, Bench.OLDER);
+      cluster.atAllBanks(_ -> List.of("policy", "--agree", question));
+    }
+    var settings =
+        new Bench.Settings(top, neighbors, perBank, older, deadline, expire, rest, check, out);
     return new Bench(cluster, data, settings).run(parsed);
   }
 }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 record BenchWorkload(Workload workload, long seed, Generator data) implements BenchData {
   @Override
   public Schema schema() {
-    return Generator.SCHEMA;
+    return data.schema();
   }
 
   @Override

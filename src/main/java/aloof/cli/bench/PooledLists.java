@@ -1,7 +1,5 @@
 package aloof.cli.bench;
 
-import static aloof.synthetic.Generator.FEATURES;
-
 import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
 import com.google.common.base.Suppliers;
@@ -45,10 +43,11 @@ final class PooledLists {
       bank = Generator.bankName(span.bank());
       ids = span.ids();
       times = span.times();
-      columns = new float[FEATURES][ids.length];
+      int features = span.data().schema().size();
+      columns = new float[features][ids.length];
       float[] values = span.values();
       for (int at = 0; at < values.length; at++) {
-        columns[at % FEATURES][at / FEATURES] = values[at];
+        columns[at % features][at / features] = values[at];
       }
     }
   }
@@ -56,13 +55,18 @@ final class PooledLists {
   private static final class Query {
     final Block home;
     final int row;
-    final double[] point = new double[FEATURES];
+    final double[] point;
+
+    /** Only records with an earlier time are neighbors. */
+    final long before;
 
     /** Squared distances, ascending. */
     final double[] nearest;
 
-    Query(Block home, int row, int neighbors) {
+    Query(Block home, int row, int neighbors, long before) {
+      this.before = before;
       this.home = home;
+      point = new double[home.columns.length];
       this.row = row;
       Arrays.setAll(point, f -> home.columns[f][row]);
       nearest = new double[neighbors];
@@ -142,6 +146,7 @@ final class PooledLists {
   private List<Query> reaching(double least, JsonNode run, Predicate<String> banks) {
     long since = millis(run.path("since"), Long.MIN_VALUE);
     long until = millis(run.path("until"), Long.MAX_VALUE);
+    long before = millis(run.path("neighborsBefore"), Long.MAX_VALUE);
     int neighbors = run.path("neighbors").asInt();
     List<Block> all = blocks.get();
     List<Block> first = all.subList(0, Math.min(BATCH, all.size()));
@@ -153,7 +158,7 @@ final class PooledLists {
                   List<Query> own =
                       IntStream.range(0, home.ids.length)
                           .filter(row -> home.times[row] >= since && home.times[row] < until)
-                          .mapToObj(row -> new Query(home, row, neighbors))
+                          .mapToObj(row -> new Query(home, row, neighbors, before))
                           .toList();
                   return scan(scan(own, List.of(home), true, least), first, false, least).stream();
                 })
@@ -180,21 +185,21 @@ final class PooledLists {
       return batch;
     }
     List<Query> open = new ArrayList<>(batch);
-    double[][] columns = new double[FEATURES][BLOCK_ROWS];
+    double[][] columns = new double[batch.getFirst().point.length][BLOCK_ROWS];
     double[] squares = new double[BLOCK_ROWS];
     for (int next = 0; next < blocks.size() && !open.isEmpty(); next++) {
       Block block = blocks.get(next);
-      for (int f = 0; f < FEATURES; f++) {
+      for (int f = 0; f < columns.length; f++) {
         widen(block.columns[f], columns[f]);
       }
       for (Query query : open) {
         if (query.home.equals(block) == atHome) {
           Arrays.fill(squares, 0);
-          for (int f = 0; f < FEATURES; f++) {
+          for (int f = 0; f < columns.length; f++) {
             addSquares(columns[f], query.point[f], squares);
           }
           for (int row = 0; row < block.ids.length; row++) {
-            if (!atHome || row != query.row) {
+            if ((!atHome || row != query.row) && block.times[row] < query.before) {
               query.offer(squares[row]);
             }
           }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 public class WorkloadFlags extends ShapeFlags {
   public static final String NAMES =
       "payments, cards, planted, gauss, uniform, duplicates, one-hot, timestamp, tiny-bank, segments,"
-          + " niches, groups, visitors, copies, plans or cube.";
+          + " niches, groups, visitors, copies, plans, cube, burst, vectors-128 or vectors-256.";
   private static final Pattern SLICE = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
   @Option(
