@@ -1,5 +1,6 @@
 package aloof.solve.bank;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import java.util.Comparator;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.stream.Collectors;
  * run, since a slow processor or a crowded host does too. Safe for many threads.
  */
 final class Laggards {
-  /** One machine in this many can be a laggard. */
+  /** One machine in this many is among the {@link #slowest}, at most. */
   private static final int ONE_IN = 10;
 
   /** Even a small bank can have this many, as long as they are a third of it at most. */
@@ -56,19 +57,30 @@ final class Laggards {
   private final Map<String, Times> times = new TreeMap<>();
 
   /** Takes the times that some nodes took for the same search. */
-  synchronized void observe(Map<String, Long> micros) {
+  void observe(Map<String, Long> micros) {
+    observe(micros, Set.of());
+  }
+
+  /** The excused ones only count for the median. */
+  synchronized void observe(Map<String, Long> micros, Set<String> excused) {
     double median = micros.size() < 3 ? 0 : Quantiles.median().compute(micros.values());
     if (median >= LEAST_MICROS) {
-      micros.forEach(
-          (node, time) ->
-              times.put(node, times.getOrDefault(node, Times.FIRST).after((double) time, median)));
+      Maps.filterKeys(micros, node -> !excused.contains(node))
+          .forEach(
+              (node, time) ->
+                  times.put(
+                      node, times.getOrDefault(node, Times.FIRST).after((double) time, median)));
     }
   }
 
-  /** Of a bank with so many sections. */
+  synchronized boolean lags(String node) {
+    return times.getOrDefault(node, Times.FIRST).lagging;
+  }
+
+  /** The few that a bank with so many sections can do without. */
   synchronized Set<String> slowest(int sections) {
     return times.keySet().stream()
-        .filter(node -> times.getOrDefault(node, Times.FIRST).lagging)
+        .filter(this::lags)
         .sorted(Comparator.comparingDouble(this::lag).reversed())
         .limit(Math.max(sections / ONE_IN, Math.min(FEW, sections / 3)))
         .collect(Collectors.toSet());

@@ -34,6 +34,9 @@ final class Reserves implements Shards.Relief {
   /** From here on it is away. */
   private static final Duration SILENT = Duration.ofSeconds(2);
 
+  /** For a smaller lag, opening the indexes costs the helpers more than their searches save. */
+  private static final double WORTH_HELPING = 1.6;
+
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(2);
 
@@ -88,7 +91,7 @@ final class Reserves implements Shards.Relief {
       boolean away = isAway(node);
       boolean troubled =
           away
-              || slowest.contains(node)
+              || (slowest.contains(node) && laggards.lag(node) >= WORTH_HELPING)
               || silence.lasts(node, DOUBT)
               || isOverdue(section, Silence.PERIOD);
       if (troubled && admit(section, away)) {
@@ -109,7 +112,7 @@ final class Reserves implements Shards.Relief {
       String node = view.shards().first(section).node();
       LOG.log(
           System.Logger.Level.INFO,
-          "The second holders get ready for "
+          "The second holders are asked to get ready for "
               + node
               + (away ? ", which is away." : ", which lags."));
     }

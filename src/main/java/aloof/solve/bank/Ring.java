@@ -4,7 +4,6 @@ import aloof.index.search.Search;
 import aloof.model.Unavailable;
 import aloof.proto.Adoption;
 import aloof.proto.Claim;
-import aloof.proto.Confirm;
 import aloof.proto.Distances;
 import aloof.proto.Invariant;
 import aloof.proto.SearchKind;
@@ -60,16 +59,12 @@ final class Ring {
   private final Silence silence;
   private final Reserves reserves;
   private final Spread spread;
+  private final LastCheck lastCheck;
   private final AtomicInteger turn = new AtomicInteger();
 
   // Guarded by this: who last answered for each section, and for how many records.
   private final List<Section> sections;
   private final long[] records;
-
-  /** The pages of the proofs' check that is under way. Guarded by this. */
-  private final List<Confirm> checking = new ArrayList<>();
-
-  private volatile List<Confirm> lastCheck = List.of();
 
   Ring(BankView view, long term, Laggards laggards) {
     this.laggards = laggards;
@@ -79,6 +74,7 @@ final class Ring {
     spread = new Spread(view.machines(), silence, view.scheduler());
     reserves = new Reserves(view, laggards, silence);
     view.shards().relyOn(reserves);
+    lastCheck = new LastCheck(view.shards());
     sections = new ArrayList<>(Collections.nCopies(size(), Section.getDefaultInstance()));
     records = new long[size()];
   }
@@ -107,14 +103,18 @@ final class Ring {
   /** Stand-ins have their own sections too, so like a slow node they are spared the probes. */
   private Section eased(Section section, Set<String> slowest) {
     if (!isWhole(section) || !isFit(section)) {
-      return section.toBuilder().setLagging(true).build();
+      return section.toBuilder().setSlow(true).setLagging(true).build();
     }
-    if (!slowest.contains(node(section))) {
+    String node = node(section);
+    if (!laggards.lags(node)) {
       return section;
     }
-    // With this share it takes as long as the median node, which in a small bank is a helper.
-    var eased = section.toBuilder().setLagging(true).setKept(1 / laggards.lag(node(section)));
-    reserves.helpers(section.getNumber()).forEach(shard -> eased.addHelpers(holder(shard)));
+    var eased = section.toBuilder().setSlow(true).setLagging(slowest.contains(node));
+    if (eased.getLagging()) {
+      // With this share it takes as long as the median node, which in a small bank is a helper.
+      eased.setKept(1 / laggards.lag(node));
+      reserves.helpers(section.getNumber()).forEach(shard -> eased.addHelpers(holder(shard)));
+    }
     return eased.build();
   }
 
@@ -130,7 +130,7 @@ final class Ring {
   /** Asks some sections directly, for as long as it takes. The others get no replies. */
   List<List<ShardReply>> ask(IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
     check();
-    List<List<Shards.Reply>> all = askChecked(chosen, step);
+    List<List<Shards.Reply>> all = lastCheck.ask(chosen, step);
     synchronized (this) {
       for (int number = 0; number < all.size(); number++) {
         if (!all.get(number).isEmpty()) {
@@ -146,50 +146,29 @@ final class Ring {
     }
     Map<Integer, Long> waits = new HashMap<>();
     all.forEach(replies -> replies.forEach(reply -> waits.putAll(reply.message().getWaitsMap())));
-    observe(waits);
+    observe(waits, sections);
     return Lists.transform(all, replies -> Lists.transform(replies, Shards.Reply::message));
   }
 
-  /** Takes the times of some sections for like work. Stand-ins have other work, and don't count. */
-  private synchronized void observe(Map<Integer, Long> micros) {
+  /**
+   * Takes the times of some sections for like work. Nodes that are late for another's sake are
+   * excused, or their own second holders would be next.
+   */
+  private synchronized void observe(Map<Integer, Long> micros, List<Section> asked) {
     laggards.observe(
         micros.keySet().stream()
             .map(sections::get)
             .filter(this::isWhole)
             .collect(
                 Collectors.toMap(
-                    Ring::node, section -> micros.getOrDefault(section.getNumber(), 0L))));
-  }
-
-  /**
-   * A shard that opens after the proofs' check hears its result here, so no other bank is troubled.
-   */
-  private List<List<Shards.Reply>> askChecked(
-      IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
-    List<List<Shards.Reply>> all = view.shards().ask(chosen, step);
-    List<Confirm> pages = lastCheck;
-    IntPredicate unchecked =
-        section ->
-            all.get(section).stream().anyMatch(reply -> reply.message().getLifted().getUnchecked());
-    if (pages.isEmpty() || IntStream.range(0, size()).noneMatch(unchecked)) {
-      return all;
-    }
-    for (Confirm page : pages) {
-      var _ = view.shards().ask(unchecked, (int _) -> ShardRequest.newBuilder().setConfirm(page));
-    }
-    List<List<Shards.Reply>> again = view.shards().ask(unchecked, step);
-    return IntStream.range(0, size())
-        .mapToObj(section -> (unchecked.test(section) ? again : all).get(section))
-        .toList();
-  }
-
-  /** A page says which proofs hold at the snapshot, which is so for any holder that has them. */
-  private synchronized void keep(Confirm page) {
-    checking.add(page);
-    if (page.getLast()) {
-      lastCheck = List.copyOf(checking);
-      checking.clear();
-    }
+                    Ring::node, section -> micros.getOrDefault(section.getNumber(), 0L))),
+        asked.stream()
+            .flatMap(
+                section ->
+                    (isWhole(section) ? section.getHelpersList() : section.getHoldersList())
+                        .stream())
+            .map(Section.Holder::getNode)
+            .collect(Collectors.toSet()));
   }
 
   private void check() {
@@ -246,8 +225,11 @@ final class Ring {
       BrokenInvariant.check(
           all.getRecords() == LongStream.of(records).sum(), Invariant.PARTITIONS_MISCOUNTED);
     }
+    if (request.hasSearch()) {
+      view.shards().noteSearches(all.getSearchTimesList());
+    }
     if (request.hasConfirm()) {
-      keep(request.getConfirm());
+      lastCheck.add(request.getConfirm());
     }
     return all;
   }
@@ -281,7 +263,7 @@ final class Ring {
                     !section.getLagging() && reached.getMissedList().contains(section.getNumber()))
             .forEach(section -> silence.listen(node(section)));
         if (request.hasSearch()) {
-          observe(reached.getWaitsMap());
+          observe(reached.getWaitsMap(), Spread.isExact(request) ? fit : List.of());
         }
         return Spread.merge(request, List.of(reached, left.build()));
       }

@@ -15,6 +15,7 @@ import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
 import aloof.solve.region.Sections;
 import aloof.task.Signal;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -107,6 +108,7 @@ final class Shards implements Sections {
   private final Signal answered;
   private volatile Duration minLag = MIN_LAG;
   private volatile Set<String> avoided = Set.of();
+  private volatile List<RungCount> searchTimes = List.of();
   private volatile Relief relief = Relief.NONE;
 
   Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
@@ -207,7 +209,19 @@ final class Shards implements Sections {
   synchronized Tallies tallies() {
     Tallies all = new Tallies();
     sections.forEach(section -> all.addAll(section.tallies));
+    Map<String, RungCount> heard = Maps.uniqueIndex(all.list(), RungCount::getName);
+    for (RungCount later : searchTimes) {
+      double known =
+          heard.getOrDefault(later.getName(), RungCount.getDefaultInstance()).getSeconds();
+      all.addAll(
+          List.of(later.toBuilder().setSeconds(Math.max(0, later.getSeconds() - known)).build()));
+    }
     return all;
+  }
+
+  /** Takes the times of all sections' searches so far, which go on after their last lifts. */
+  void noteSearches(List<RungCount> times) {
+    searchTimes = times;
   }
 
   @Override

@@ -80,7 +80,7 @@ final class Gathering {
       Section head = span.get(at);
       if ((probe && head.getLagging()) || isSilent(SectionCalls.holders(head))) {
         miss(List.of(head));
-      } else if (head.getLagging() || head.getHoldersCount() > 1) {
+      } else if (head.getSlow() || head.getLagging() || head.getHoldersCount() > 1) {
         var calls = SectionCalls.of(step, head);
         add(
             List.of(head),

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the next few sections do most of a slow node's or a stand-in's climb. Two thirds of that are
+ * Has some near sections do most of a slow node's or a stand-in's climb. Two thirds of that are
  * probes, and ids are hashed, so another node's index bounds a record as well as its own does. That
  * index is in memory already, and denser than a stand-in's. For one thread at a time.
  */
@@ -37,10 +37,10 @@ final class LentProbes implements Climber.Plan {
   private static final int LEAST_PART = 32;
 
   /**
-   * Beside three times the own part's time. The climb holds {@link WorkingMemory}, for which the
+   * Beside the own part's time once more. The climb holds {@link WorkingMemory}, for which the
    * helper's own climb may be waiting here, so a late part is probed here after all.
    */
-  private static final Duration SLACK = Duration.ofSeconds(1);
+  private static final Duration SLACK = Duration.ofMillis(500);
 
   private final Index index;
   private final Selection listable;
@@ -70,9 +70,10 @@ final class LentProbes implements Climber.Plan {
     prober = through;
     own = near.isEmpty() ? -1 : near.getFirst().getNumber();
     nanos = 0;
+    // The farthest first, since the nearest are its second holders and may help already.
     spans =
-        near.stream()
-            .filter(section -> near.getFirst().getLagging() && !section.getLagging())
+        near.reversed().stream()
+            .filter(section -> near.getFirst().getSlow() && !section.getSlow())
             .limit(MOST_HELPERS)
             .map(helper -> List.of(near.getFirst(), helper))
             .toList();
@@ -121,7 +122,7 @@ final class LentProbes implements Climber.Plan {
     }
     long start = scheduler.nanos();
     double[] kept = here.apply(Arrays.copyOfRange(items, size * helpers, items.length));
-    long end = scheduler.nanos() + 3 * (scheduler.nanos() - start) + SLACK.toNanos();
+    long end = scheduler.nanos() + (scheduler.nanos() - start) + SLACK.toNanos();
     double[][] bounds = new double[helpers + 1][];
     bounds[helpers] = kept;
     for (int h = 0; h < helpers; h++) {

@@ -66,6 +66,9 @@ final class NodeRun {
   private final RunScheduler scheduler;
   private final Map<Key, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
+  /** The partitions of the shards that it has agreed to prepare. */
+  private final Set<List<Integer>> granted = new HashSet<>();
+
   /** By the bank's sections of partitions, on which a region's lists depend, and then by number. */
   private final Map<List<Integer>, Map<Integer, Region>> regions = new HashMap<>();
 
@@ -144,13 +147,22 @@ final class NodeRun {
                         : shard.handle(request)));
   }
 
+  /** Several may be asked for at once, and each counts those that were granted before. */
   private boolean isPreparable(ShardRequest request) {
-    Set<List<Integer>> open = new HashSet<>(List.of(request.getPartitionsList()));
-    synchronized (this) {
-      shards.keySet().forEach(key -> open.add(key.partitions));
+    List<Integer> partitions = List.copyOf(request.getPartitionsList());
+    if (!parts.indexes().keeps(partitions, schema)) {
+      return false;
     }
-    return parts.indexes().keeps(request.getPartitionsList(), schema)
-        && (!request.getPrepare().getIfRoom() || parts.indexes().fitTogether(open));
+    synchronized (this) {
+      Set<List<Integer>> all = new HashSet<>(granted);
+      all.add(partitions);
+      shards.keySet().forEach(key -> all.add(key.partitions));
+      if (request.getPrepare().getIfRoom() && !parts.indexes().fitTogether(all)) {
+        return false;
+      }
+      granted.add(partitions);
+      return true;
+    }
   }
 
   /**

@@ -146,7 +146,7 @@ public final class ShardRun {
                       classic(request.getPeek().getAttempt())
                           .peek(request.getPeek())
                           .mergeFrom(tallies().build()));
-          case SEARCH -> search(request.getSearch());
+          case SEARCH -> search(request.getSearch()).addAllSearchTimes(searches.times.list());
           case ADOPT -> unlessFailed(() -> adopt(request.getAdopt()));
           case RECALL ->
               unlessFailed(

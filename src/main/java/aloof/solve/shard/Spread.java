@@ -10,6 +10,7 @@ import aloof.solve.proof.WitnessCounts;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.Silence;
+import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -125,12 +126,15 @@ public final class Spread {
   /** Of replies about different records. */
   public static ShardReply merge(ShardRequest step, List<ShardReply> replies) {
     var merged = ShardReply.newBuilder();
+    Tallies times = new Tallies();
     for (ShardReply reply : replies) {
+      times.addAll(reply.getSearchTimesList());
       merged
           .setRecords(merged.getRecords() + reply.getRecords())
           .addAllMissed(reply.getMissedList())
           .putAllWaits(reply.getWaitsMap());
     }
+    merged.addAllSearchTimes(times.list());
     if (step.hasVouch()) {
       merged.setVouchers(
           WitnessCounts.sum(

@@ -2,6 +2,7 @@ package aloof.solve.bank;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -24,6 +25,16 @@ class LaggardsTest {
     assertEquals(Set.of("n1", "n2"), laggards.slowest(20));
     IntStream.range(0, 10).forEach(_ -> search(node -> 100_000 + 1000L * node));
     assertEquals(Set.of(), laggards.slowest(20));
+  }
+
+  @Test
+  void aBankOfThreeHasOneButNotFromOneHiccupNorForHelpingAnother() {
+    Map<String, Long> times = Map.of("a", 100_000L, "b", 100_000L, "c", 200_000L);
+    laggards.observe(times);
+    IntStream.range(0, 10).forEach(_ -> laggards.observe(times, Set.of("c")));
+    assertEquals(Set.of(), laggards.slowest(3));
+    IntStream.range(0, 10).forEach(_ -> laggards.observe(times));
+    assertEquals(Set.of("c"), laggards.slowest(3));
   }
 
   @Test
