@@ -109,6 +109,7 @@ class SlowAndLostNodesTest {
           night.slowdown = 2;
           var _ = night.run();
           var _ = night.run();
+          var _ = night.run();
           assertTrue(night.sharedAnExactSearch());
           var _ = night.run(Question.newBuilder().setCold(true));
           // Only a lent probe leaves no room for the record itself.

@@ -33,7 +33,7 @@ final class Laggards {
   private static final long LEAST_MICROS = 50_000;
 
   /** A search's weight falls to 1/e once the median node has searched for this long since. */
-  private static final double MEMORY_MICROS = 4e6;
+  private static final double MEMORY_MICROS = 2.5e6;
 
   /** A node begins as if it had kept pace for this long, so that no single hiccup marks it. */
   private static final double CREDIT_MICROS = 500_000;
