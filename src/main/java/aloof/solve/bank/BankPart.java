@@ -315,7 +315,7 @@ abstract class BankPart {
     return tally(all);
   }
 
-  private CertifyReply certify(Certify request) {
+  CertifyReply certify(Certify request) {
     gate.catchUp(0);
     return certifier.certify(request, this::isOpen, this::tallies);
   }

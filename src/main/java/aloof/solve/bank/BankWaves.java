@@ -7,6 +7,8 @@ import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Batch;
 import aloof.proto.BeginReply;
+import aloof.proto.Certify;
+import aloof.proto.CertifyReply;
 import aloof.proto.Confirm;
 import aloof.proto.Done;
 import aloof.proto.EntryMessage;
@@ -69,7 +71,7 @@ final class BankWaves extends BankPart {
       Duration allowed) {
     super(question, view, term, log, ownLists, logging, laggards);
     centers = new Centers(view);
-    inflow = new Inflow(ring, contenders);
+    inflow = new Inflow(ring, contenders, view.scheduler());
     published = new Published(view);
     home = new HomeLadder(view, question, ring, inflow, contenders, centers, published);
     forecast =
@@ -229,6 +231,11 @@ final class BankWaves extends BankPart {
       chooser.release(order);
     }
     home.finish(contenders.left, one -> !one.exact);
+    if (order.hasRecall()) {
+      home.prepare(order.getRecall(), contenders.left.size());
+    } else if (free && !order.getCounting() && order.getRound() == 0 && level > 0) {
+      home.prepare(level, gate.usual(order));
+    }
     LOG.log(
         System.Logger.Level.DEBUG,
         () ->
@@ -268,6 +275,12 @@ final class BankWaves extends BankPart {
     expected.addAll(chooser.expected(order), shared.getScore());
     report.setExpected(expected.toMessage()).setUnchecked(inflow.isUnchecked());
     return finished(report, order, shared, contenders.open().toList());
+  }
+
+  @Override
+  CertifyReply certify(Certify request) {
+    inflow.catchUp();
+    return super.certify(request);
   }
 
   @Override

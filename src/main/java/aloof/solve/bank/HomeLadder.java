@@ -101,6 +101,7 @@ final class HomeLadder {
 
   /** The best so many that are ready and over the floor, or all if there are fewer. */
   List<Contender> ready(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
+    inflow.catchUp();
     // The floor rises with the records that turn up, so no pass goes far beyond those so far.
     double width =
         (double)
@@ -203,6 +204,19 @@ final class HomeLadder {
         below = Math.max(below, waiting.get(most).bound);
       }
     }
+  }
+
+  /**
+   * Has the shards go on to a floor that the next wave is likely to need, while this one is abroad.
+   * If the floor is too low, they stop at a few more than it takes to ready so many.
+   */
+  void prepare(double floor, int usual) {
+    // Past its near sections, about half of a shard's records are settled.
+    int each =
+        ring.size() > HomeBounds.NEAR_SECTIONS
+            ? 4 * usual / HomeBounds.NEAR_SECTIONS
+            : 3 * usual / (2 * ring.size());
+    inflow.liftAhead(floor, Math.clamp(each, LEAST_BEAM, MOST_BEAM), cells());
   }
 
   /** Takes some records up all the rungs, for as long as each is due. */

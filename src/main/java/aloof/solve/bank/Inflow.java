@@ -10,15 +10,19 @@ import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.shard.HomeBounds;
+import aloof.task.Scheduler;
 import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the shards climb, and reads what they hand over. A record is at any time under its section's
@@ -26,6 +30,7 @@ import java.util.stream.Stream;
  */
 final class Inflow {
   private final Ring ring;
+  private final Scheduler scheduler;
   private final Contenders contenders;
 
   /** By section: how many records have come from each incarnation of its shards. */
@@ -36,7 +41,11 @@ final class Inflow {
 
   private final BitSet unchecked = new BitSet();
 
-  Inflow(Ring ring, Contenders contenders) {
+  /** While it runs, nothing else asks or changes the cursors. */
+  private @Nullable CompletableFuture<List<List<ShardReply>>> ahead;
+
+  Inflow(Ring ring, Contenders contenders, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.ring = ring;
     this.contenders = contenders;
     had = Stream.<Map<Long, Integer>>generate(TreeMap::new).limit(ring.size()).toList();
@@ -46,7 +55,8 @@ final class Inflow {
 
   /** Asks every section how it stands. At first that has the nodes open their indexes. */
   void refresh() {
-    ask(_ -> true, _ -> ShardLift.newBuilder());
+    catchUp();
+    take(ask(_ -> true, _ -> ShardLift.newBuilder()));
   }
 
   /** Whether a shard waited for a check of its proofs when it was last asked. */
@@ -65,33 +75,59 @@ final class Inflow {
 
   /** Has each shard with bounds at or over the floor take about {@code beam} more records on. */
   void lift(double floor, int beam, int cells) {
-    List<Section> twice = ring.twice();
-    int near = Math.min(ring.size(), HomeBounds.NEAR_SECTIONS);
-    ask(
-        section -> rests[section] >= floor,
-        section ->
-            ShardLift.newBuilder()
-                .setFloor(floor)
-                .setBeam(beam)
-                .setCells(cells)
-                .addAllNear(twice.subList(section, section + near)));
+    catchUp();
+    take(order(floor, beam, cells).get());
   }
 
-  private void ask(IntPredicate chosen, IntFunction<ShardLift.Builder> order) {
-    BitSet behind = new BitSet();
-    List<List<ShardReply>> all =
-        ring.ask(
-            chosen,
+  /**
+   * The same in the background, while the nodes would wait for other banks. The {@code rests} so
+   * far hold for all that it hands over, until that has been taken in.
+   */
+  void liftAhead(double floor, int beam, int cells) {
+    if (ahead == null && rest() >= floor) {
+      ahead = scheduler.fork("lift ahead", order(floor, beam, cells)::get);
+    }
+  }
+
+  /** Waits for a lift in the background, and takes in its records. */
+  void catchUp() {
+    CompletableFuture<List<List<ShardReply>>> lift = ahead;
+    if (lift != null) {
+      ahead = null;
+      take(scheduler.join(lift));
+    }
+  }
+
+  private Supplier<List<List<ShardReply>>> order(double floor, int beam, int cells) {
+    List<Section> twice = ring.twice();
+    int near = Math.min(ring.size(), HomeBounds.NEAR_SECTIONS);
+    return () ->
+        ask(
+            section -> rests[section] >= floor,
             section ->
-                ShardRequest.newBuilder()
-                    .setLift(order.apply(section).putAllHad(had.get(section))));
+                ShardLift.newBuilder()
+                    .setFloor(floor)
+                    .setBeam(beam)
+                    .setCells(cells)
+                    .addAllNear(twice.subList(section, section + near)));
+  }
+
+  private List<List<ShardReply>> ask(IntPredicate chosen, IntFunction<ShardLift.Builder> order) {
+    return ring.ask(
+        chosen,
+        section ->
+            ShardRequest.newBuilder().setLift(order.apply(section).putAllHad(had.get(section))));
+  }
+
+  private void take(List<List<ShardReply>> all) {
+    BitSet behind = new BitSet();
     for (int section = 0; section < all.size(); section++) {
       if (!all.get(section).isEmpty()) {
         behind.set(section, !take(section, all.get(section)));
       }
     }
     if (!behind.isEmpty()) {
-      ask(behind::get, _ -> ShardLift.newBuilder());
+      take(ask(behind::get, _ -> ShardLift.newBuilder()));
     }
   }
 

@@ -198,6 +198,11 @@ final class Keepsakes {
   /** Takes one of the hub's claims. */
   void take(Contender one, Claim claim) {
     if (claim.getHandle() == 0 || (claim.getPassing() && claim.getRingStepsCount() == 0)) {
+      if (keepsHints() && one.exact && claimed.get(one.token)) {
+        // Without a proof it must leave again whenever its bound at home is open.
+        hinted.set(one.token);
+        hint(one, Covers.up(one.boundAtLeaving));
+      }
       return;
     }
     Claim.Builder own = claim.toBuilder();
@@ -231,8 +236,7 @@ final class Keepsakes {
     for (Contender one : keepsHints() ? contenders.left : List.<Contender>of()) {
       if (one.exact && !hinted.get(one.token)) {
         hinted.set(one.token);
-        // Without a proof it must leave again whenever its bound at home is open.
-        hint(one, Covers.up(one.boundAtLeaving));
+        hint(one, Covers.up(one.bound));
       } else if (listed.get(one.token) && contenders.isSettled(one)) {
         listed.clear(one.token);
         hint(one, Math.nextDown((float) one.bound));

@@ -148,13 +148,19 @@ public final class HomeBounds {
     return tallies;
   }
 
-  /** Takes about {@code beam} of the highest bounds over the floor up the rungs. */
+  /**
+   * Takes the highest bounds over the floor up the rungs, until it has handed over about {@code
+   * beam}. It widens by itself while few get through, since each lift waits for the bank's slowest
+   * node.
+   */
   void lift(ShardLift order, Prober prober) {
     follow(order.getNearList());
     lent.follow(order.getNearList(), prober);
     double floor = Math.max(order.getFloor(), cutoff.score());
-    for (int left = order.getBeam(); left > 0; left -= TURN_BEAM) {
-      int beam = Math.min(left, TURN_BEAM);
+    long enough = handed.size() + Math.ceilDiv(order.getBeam(), 2L);
+    for (int beam = Math.min(order.getBeam(), TURN_BEAM);
+        handed.size() < enough;
+        beam = Math.min(2 * beam, TURN_BEAM)) {
       take(floor, beam);
       for (int step = 0; step < REACHES.length; step++) {
         // Four times the sections let half as many through, as in the rest of the funnel.
