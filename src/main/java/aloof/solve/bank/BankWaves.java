@@ -198,9 +198,23 @@ final class BankWaves extends BankPart {
                     () ->
                         keepsakes.next(
                             order.getWave().getSenders() > 0 || isThorough(order.getWave())));
+    parcel.ifPresent(this::note);
     return parcel.isPresent()
         ? AdvanceReply.newBuilder().setBatch(sealed(parcel.get(), key)).build()
         : AdvanceReply.newBuilder().setReport(end(order.getWave(), shared)).build();
+  }
+
+  private void note(Cascade.Parcel parcel) {
+    LOG.log(
+        System.Logger.Level.DEBUG,
+        () ->
+            "%s: run %d sends %d to %s up to %s"
+                .formatted(
+                    view.bank(),
+                    question.getRun(),
+                    parcel.records().size(),
+                    parcel.batch().getPurpose(),
+                    parcel.batch().getTo()));
   }
 
   private static boolean isThorough(Wave order) {

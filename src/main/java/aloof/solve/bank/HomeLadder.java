@@ -129,7 +129,7 @@ final class HomeLadder {
         }
         search(doubtful);
       } else {
-        pass(bar, widths, () -> leastOfLikely(wanted, among));
+        pass(bar, widths);
       }
     }
   }
@@ -147,16 +147,6 @@ final class HomeLadder {
     return unsearched.stream().filter(one -> share * one.bound <= floor).toList();
   }
 
-  /**
-   * An exact search takes little off a probe's bound, so those further down can wait for theirs.
-   */
-  private double leastOfLikely(long wanted, Predicate<Contender> among) {
-    long likely = wanted + wanted / 8 + LEAST_BEAM;
-    List<Contender> best =
-        contenders.best(one -> one.step >= EXACT && !one.hasLeft() && among.test(one), likely);
-    return best.size() < likely ? 0 : best.getLast().bound;
-  }
-
   /** No record that isn't ready has a higher bound. */
   double rest() {
     return contenders
@@ -171,7 +161,7 @@ final class HomeLadder {
    * rung that has work widens. Those above it also take all that is ahead of what waits below, and
    * no more, since the floor may yet rise past the others.
    */
-  private void pass(double floor, double[] widths, DoubleSupplier exactFloor) {
+  private void pass(double floor, double[] widths) {
     int sections = ring.size();
     if (inflow.rest() >= floor) {
       int beam = (int) Math.clamp(widths[0] / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM);
@@ -186,9 +176,9 @@ final class HomeLadder {
               ? sections
               : step == firstStep(sections) ? HomeBounds.NEAR_SECTIONS : Math.min(sections, MANY);
       centers.meet(contenders.open().filter(one -> one.step == step).toList());
-      double least = step == EXACT ? Math.max(floor, exactFloor.getAsDouble()) : floor;
+
       List<Contender> waiting =
-          contenders.best(one -> one.step == step && one.bound >= least, Long.MAX_VALUE);
+          contenders.best(one -> one.step == step && one.bound >= floor, Long.MAX_VALUE);
       int most =
           (int)
               Math.min(

@@ -112,11 +112,7 @@ public final class Hub {
     earlierCopies = keeper.copies();
     precedent = isLadder() ? keeper.precedent() : Optional.empty();
     thrift = new Thrift(question, precedent.map(Precedent::question));
-    sizer =
-        new Sizer(
-            question,
-            calls.names.size(),
-            precedent.filter(_ -> !thrift.repeats() && !Reuse.servesAgain(question)));
+    sizer = new Sizer(question, calls.names.size());
   }
 
   /**
@@ -153,6 +149,10 @@ public final class Hub {
     Neighborhood.of(question).require(total(BeginReply::getNeighborhood), k);
     Relay relay = new Relay(calls, Codec.batchLimit(banks.getFirst().getFeatures(), k), scheduler);
     Claims claims = new Claims(question, scheduler);
+    if (precedent.isPresent() && !thrift.repeats() && !Reuse.servesAgain(question)) {
+      long listable = total(BeginReply::getListable);
+      sizer.follow(keeper.asFull(listable).orElse(precedent.get()), listable);
+    }
     brokers =
         IntStream.range(0, banks.size())
             .mapToObj(bank -> new Broker(bank, k, banks, relay, claims, scheduler))

@@ -45,7 +45,10 @@ final class Sizer {
    * It guides two waves: the banks send part of what they sent then, and nothing under its
    * cut-offs. So it only holds records back, and spares the small waves that would find the scale.
    */
-  private Optional<Precedent> usual;
+  private Optional<Precedent> usual = Optional.empty();
+
+  /** How much higher than those the cut-offs are likely to be. */
+  private double rise = 1;
 
   /** The waves so far that have had candidates, and how many those were. */
   private int round;
@@ -62,11 +65,19 @@ final class Sizer {
   /** No level is under this. */
   private double floor;
 
-  /** {@code like} is the last list of a like window, if there is one. */
-  Sizer(Question question, int banks, Optional<Precedent> like) {
-    usual = like.filter(last -> last.list().size() == question.getTop());
+  Sizer(Question question, int banks) {
     this.question = question;
     lots = new Lots(banks, question.getTop() + banks * question.getPerBank());
+  }
+
+  /** Takes a like window's list for a guide. This one has so many records. */
+  void follow(Precedent like, long listable) {
+    if (like.list().size() == question.getTop()) {
+      usual = Optional.of(like);
+      rise =
+          Math.pow(
+              (double) listable / (double) Math.max(1, like.recordsInWindow()), 1.0 / Level.POWER);
+    }
   }
 
   Wave.Builder guide(Wave.Builder wave, Standings standings) {
@@ -143,12 +154,12 @@ final class Sizer {
   }
 
   private double usualCutoff() {
-    return usual.map(last -> last.list().getLast().score()).orElse(0.0);
+    return usual.map(last -> rise * last.list().getLast().score()).orElse(0.0);
   }
 
   /** Where a bank's own list ended last time, for as long as that guides the waves, or 0. */
   double usualOwnCutoff(String bank) {
-    return usual.map(last -> last.ownCutoffs().get(bank)).orElse(0.0);
+    return usual.map(last -> rise * last.ownCutoffs().getOrDefault(bank, 0.0)).orElse(0.0);
   }
 
   /** Whether a bank forecasts. */
