@@ -395,6 +395,7 @@ public final class BankNode {
         sample,
         rows -> {
           Rehearsal.run(rows, schema, this::inRun, scheduler);
+          ProofStore.warmUp(rows, schema.scales(), () -> stage().isBusy());
           // Only now, since a node that starts with all of its bank doesn't know its peers at once.
           Greetings greetings = new Greetings(follower.view().placement(), network, scheduler);
           if (greetings.placement().partitions() > 0) {

@@ -4,6 +4,8 @@ import aloof.chore.Yielding;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.index.store.Shelf;
+import aloof.model.LiveRows;
+import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.proto.ProofPart;
 import aloof.proto.ProofReply;
@@ -34,6 +36,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,7 @@ public final class ProofStore {
   }
 
   private static final int PART_BYTES = 4 << 20;
+  private static final long WARM_UP_VALUES = 20_000_000;
 
   /** A run that has a copy waits no longer than this to hear of a newer one. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -105,6 +109,19 @@ public final class ProofStore {
   /** A store that ends with its user, and needs no {@link #save}. */
   public static ProofStore inMemory(Scheduler scheduler) {
     return new ProofStore("", null, Holders.NONE, scheduler);
+  }
+
+  /**
+   * Has the search for moved rows compiled, which a first night would otherwise do on its arrivals
+   * while all its lists wait. It ends early once {@code inTheWay} holds.
+   */
+  public static void warmUp(Rows rows, double[] scales, BooleanSupplier inTheWay) {
+    var piece = new LiveRows(rows, new BitSet());
+    var wanted = LongHashSet.from(Prints.of(rows.scaled(0, scales)));
+    for (long done = 0; done < WARM_UP_VALUES && !inTheWay.getAsBoolean(); ) {
+      var _ = Prints.find(piece, scales, wanted);
+      done += (long) rows.count() * scales.length;
+    }
   }
 
   ProofFile file(int partition) {
