@@ -178,11 +178,11 @@ Their author, a model, lists these for a second reading. No seed, workload or li
 
 | Test | Change | Why it is as strict |
 |---|---|---|
-| `TrafficRules`, `CheckerTest` | Candidates and distances are also read from batches and answers. A stalled gateway may have logged its wave's `most`, with an own list its credit, or in a recall what has left before | The old allowance was the request's `count`, which for a recall had no limit. A count allows none, and a new case shows that |
+| `TrafficRules`, `CheckerTest` | Candidates and distances are also read from batches and answers. A stalled gateway may have logged its wave's `most`, with an own list its credit, or in a recall what has left before | A recall adds nothing to the room for new records. The old allowance was the request's `count`, which for a recall had no limit. A count allows none, and a new case shows that |
 | `AllowedFields` | The waves' replies | `docs/privacy.md` lists each field. None holds an id, and values only sealed |
 | `SolverHistoryTest` | `CreditWatch` in place of the old credit, which was for all banks together. "At first every record is new" became: on every night, as many left as were logged | It follows the credit's new rule. The waves' messages have no flag for new records |
 | `SolverNightsTest`, `StoredProofsTest` | Recalled records are those that a recall's wave has logged. Floors are read from lifts, withheld records from reports, and every batch of every rung counts as a batch | The same limits |
-| `SolverNightsTest`: a looser verdict | The test raises a probe's verdict to 850, where it halved the distances to get that | The same verdict |
+| `SolverNightsTest`: a looser verdict | The test raises a probe's verdict to 850, where it halved the distances to get that | The same verdict. Since a warm rerun now needs none, there is a cold one too, which asserts that it got one |
 | `SolverNightsTest`: only own records join a proof | One check of a message that the waves lack is gone | All their searches pass the remaining check |
 | `SealingTest` | It changes an inquiry's batch, and also replays an earlier run's batch into the ladder | One more case |
 | `RunEndTest` | It loses a record between shard and gateway too. The miscounted replies are those to searches | One more case |

@@ -254,13 +254,17 @@ final class TrafficRules {
         .sum();
   }
 
+  private static boolean isRecall(Wave wave) {
+    return wave.hasRecall() || wave.getCare() == Wave.Care.RECALLING;
+  }
+
   /** How many records a request may add to the log. */
   private long mostLogged(String bank, BankRequest request) {
     Wave wave = request.getAdvance().getWave();
     if (!request.hasAdvance()) {
       return request.getDisclose().getCount();
     }
-    if (wave.hasRecall() || wave.getCare() == Wave.Care.RECALLING) {
+    if (isRecall(wave)) {
       // Any that have left before.
       return leftIn(bank, _ -> true).size();
     }
@@ -328,9 +332,10 @@ final class TrafficRules {
             leftIn(cap.bank(), run -> under.stream().anyMatch(r -> r.run().equals(run))),
             leftIn(cap.bank(), run -> !later.contains(run)));
     long room = Math.max(0, cap.records() - leftIn(cap.bank(), endedBefore::contains).size());
-    // A record that was logged and never sent is free too.
+    // A record that was logged and never sent is free too. A recall logs no new one.
     long unsent =
         unanswered.row(cap.bank()).values().stream()
+            .filter(request -> !isRecall(request.getAdvance().getWave()))
             .mapToLong(request -> mostLogged(cap.bank(), request))
             .sum();
     findings.require(

@@ -334,13 +334,15 @@ class SolverNightsTest {
    * Two records lie 10 apart, 20 from another bank's cloud and 70 from their own. One's score of
    * 400 settles the other under a cut-off of 950. A probe's verdict of 850 won't.
    */
-  @Test
-  void aRerunWithALooserVerdictNeedsNoRoom() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunWithALooserVerdictNeedsNoRoom(boolean cold) {
     inSeveralOrders(
         threads -> {
           var consortium = new MemoryConsortium(Schema.numbered(2, false), 2, 1, threads);
           consortium.data.get(0).getFirst().add(cloudAnd(-70, 0, -5, 0, 5, -117.5, 0));
           consortium.data.get(1).getFirst().add(cloudAnd(20));
+          LongAdder loosened = new LongAdder();
           consortium.steerer =
               request -> {
                 BankRequest.Builder looser = request.toBuilder();
@@ -348,11 +350,15 @@ class SolverNightsTest {
                 for (int v = 0; v < verdicts.getTokensCount(); v++) {
                   if (!verdicts.getExact(v) && verdicts.getBounds(v) < 850) {
                     looser.getAdvanceBuilder().getVerdictsBuilder().setBounds(v, 850);
+                    loosened.increment();
                   }
                 }
                 return looser.build();
               };
-          rerunWithNoRoom(consortium, Question.newBuilder().setTop(1).setNeighbors(K));
+          rerunWithNoRoom(
+              consortium, Question.newBuilder().setTop(1).setNeighbors(K).setCold(cold));
+          // Otherwise the first run's proof settles both.
+          assertTrue(!cold || loosened.sum() > 0);
         });
   }
 
