@@ -98,9 +98,7 @@ These two came after that trial. In the second, the large bank's waves at home t
 ## What stands between this and the default
 
 - The counts and times in bold, above all the day's lists on real processes.
-- The forecast gives up later than the old one's tests allow (1,627 against 1,500, and 3,675 against 2,500), and not for lack of time, since that needs six waves. One run fails under a cap of 1.02 times its need.
-- `classic` and audits still take the old drivers, and a run's JSON lacks `copies`.
+- Two of the old limits in tests, which [are known bugs](waves-by-default.md).
 - Nothing bounds the gateway's open records. It held 452,000 in a cold run of 5.5 billion, and settled members of groups stay while the cut-off is low.
 - A group that is settled at home gets no proof of the bank's own, so its members are probed for each night.
 - Each answer to new points waits for a ledger write.
-- Tests that read the old messages are yet to be ported: `SolverNightsTest`, `RunEndTest`, `SealingTest`, `ScenarioTest`, and the history check's `TrafficRules` and `AllowedFields`.
