@@ -33,13 +33,13 @@ The index's erasure used to strike five minutes after the pieces', wherever that
 
 These are from a trial of 5.6 billion `payments` in 50 banks, on machines of one core and 4 GiB. Each figure is one night, and each night followed a restart.
 
-**A third of the nodes that we looked at had a bad index, and we had not suspected it.** A node built its index after 30 s without writes, even while a load was open. The last first load can take longer than that, probably in its check. So a node of a bank of three indexed two loads, and added the third as fresh rows, just within the third that is allowed.
+**Some nodes had a bad index, and we had not suspected it:** four of the 16 that we looked at, which were no random sample. A node built its index after 30 s without writes, even while a load was open. The last first load can take longer than that, probably in its check. So a node of a bank of three indexed two loads, and added the third as fresh rows, just within the third that is allowed.
 Tidying then split nearly every cell, and read its rows one by one from the disk.
 
 | After the same night | CPU seconds of tidying | Read from the disk since the restart |
 |---|---|---|
 | Most nodes | About 3 | 1 to 1.5 GB |
-| Those with such an index | 19 to 36, and not done | Over 7 to 15 GB |
+| Those with such an index | 19 to 36, and not done | 8 to 15 GB |
 
 That also pushed the index out of memory: the worst had 112,000 major faults in the night, and the median 218. We saw the split rows' reads, but inferred the partial build. It may be what kept single nodes busy for minutes in the earlier trials.
 Now an open load holds a build off for three minutes, and an index that has grown by an eighth is built anew in a rest, beside the old one. A build reads the 4.5 GB once. The trial's later nights had rebuilt indexes, so **no first load on machines has tested this.**
@@ -87,4 +87,4 @@ The foreseen expiry helps only if nothing else has died: a night with one correc
 - A join of ids, a step of a compaction's plan and a full collection can't give way. They take 0.1 to 0.4 s, and a partition's first join after a start about 1 s.
 - Each load still packs all fresh rows again, and the day's rows are indexed a second time when their slices are spread.
 - A rebuild, or a fringe, that gives way starts again from nothing. After a restart or an erasure, a run may so have to build the fringe.
-- Chores don't give way to a loader that is getting ready on the same core. Beside one of the bad indexes' tidying, a loader began 128 s late.
+- Chores don't give way to a loader that is getting ready on the same core. Its priority is lower, so a long one can make it late.
