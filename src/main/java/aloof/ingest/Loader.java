@@ -17,9 +17,11 @@ import aloof.proto.VersionRules;
 import aloof.storage.catalog.Grounds;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.BankClient.Columns;
+import aloof.storage.load.EarlySample;
 import aloof.storage.load.Lacks;
 import aloof.storage.load.Load;
 import aloof.storage.load.StripCheck;
+import aloof.storage.load.ValueSizes;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.Slice;
@@ -124,6 +126,7 @@ public final class Loader {
   private final boolean completesDay;
   private final Consumer<List<String>> confirmOrder;
   private boolean awaited;
+  private @Nullable EarlySample early;
 
   /** For a cluster whose schema never changes. */
   public Loader(BankClient bank, LoadKeys keys, Listener listener) {
@@ -150,6 +153,11 @@ public final class Loader {
   /** See {@link Load#awaitedByLists}. */
   public void awaitedByLists() {
     awaited = true;
+  }
+
+  /** For the next load's check of units. */
+  public void use(EarlySample sample) {
+    early = sample;
   }
 
   public Receipt files(InputFiles input, LoadOptions options) {
@@ -547,8 +555,13 @@ public final class Loader {
   }
 
   private UnitCheck units(Schema schema, Profile history) {
-    return new UnitCheck(
-        schema, history, names -> bank.records(OptionalLong.empty()).sizes(names), listener);
+    return new UnitCheck(schema, history, this::storedSizes, listener);
+  }
+
+  private ValueSizes storedSizes(List<String> names) {
+    return early != null && names.isEmpty()
+        ? early.sizes()
+        : bank.records(OptionalLong.empty()).sizes(names);
   }
 
   private VersionedLoad.Hearer hearer(
@@ -651,6 +664,7 @@ public final class Loader {
     try (LoadKeys.Key key = keys.take(fingerprint);
         Load load = open(key, delete, schema)) {
       load.spoolIn(folder);
+      early = early != null && early.serves(load) ? early : null;
       if (awaited) {
         load.awaitedByLists();
       }

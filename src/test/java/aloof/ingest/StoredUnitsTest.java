@@ -4,12 +4,14 @@ import static aloof.ingest.Scanned.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ingest.table.Listener;
+import aloof.storage.load.EarlySample;
 import aloof.storage.replica.TestBank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
@@ -24,6 +26,7 @@ class StoredUnitsTest {
 
   @TempDir Path dir;
   private int nextId;
+  private Optional<EarlySample> early = Optional.empty();
 
   private double euros() {
     return Math.exp(3 + dice.nextGaussian());
@@ -38,9 +41,9 @@ class StoredUnitsTest {
               .collect(Collectors.joining("", "id,amount\n", ""));
       paths.add(Files.writeString(dir.resolve(file + ".csv"), text));
     }
-    return new Loader(bank.client(), LoadKeys.random(), Listener.SILENT)
-        .files(new InputFiles(paths), LoadOptions.INGEST)
-        .accepted();
+    var loader = new Loader(bank.client(), LoadKeys.random(), Listener.SILENT);
+    early.ifPresent(loader::use);
+    return loader.files(new InputFiles(paths), LoadOptions.INGEST).accepted();
   }
 
   @Test
@@ -62,6 +65,17 @@ class StoredUnitsTest {
     bank.delete(IntStream.range(0, 6000).boxed().toArray(Integer[]::new));
     load(1, 1000, _ -> euros());
     assertRefused("100 times larger", () -> load(1, 500, _ -> 100 * euros()));
+  }
+
+  @Test
+  void anEarlySampleServesOnlyTheRecordsThatItWasTakenOf() throws IOException {
+    load(1, 400, _ -> 100 * euros());
+    early = Optional.of(EarlySample.of(bank.client()));
+    assertRefused("100 times smaller", () -> load(1, 400, _ -> euros()));
+
+    bank.delete(IntStream.range(0, 400).boxed().toArray(Integer[]::new));
+    assertEquals(400, load(1, 400, _ -> euros()));
+    assertRefused("100 times larger", () -> load(1, 400, _ -> 100 * euros()));
   }
 
   @Test

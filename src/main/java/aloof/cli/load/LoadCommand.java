@@ -18,6 +18,7 @@ import aloof.proto.LoadReceipt;
 import aloof.server.process.HeapTrimmer;
 import aloof.server.setup.ClusterFolder;
 import aloof.storage.load.BankClient;
+import aloof.storage.load.EarlySample;
 import aloof.storage.load.ExpiryCount;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,7 @@ abstract class LoadCommand implements Runnable {
   private final Supplier<ClusterFolder> opened = Suppliers.memoize(() -> cluster.open());
   private ZoneId zone = ZoneOffset.UTC;
   private @Nullable CompletableFuture<Optional<ExpiryCount>> counting;
+  private @Nullable CompletableFuture<EarlySample> sampling;
 
   void loadSource(LoadOptions options) {
     zone = options.read().zone();
@@ -115,7 +118,12 @@ abstract class LoadCommand implements Runnable {
       }
       // A load's key needs this text, whose first making takes a twentieth of a day's load.
       var _ = options.toString();
-      new Standby(opened.get(), bank, waitFor).await(() -> countAhead(expiry));
+      new Standby(opened.get(), bank, waitFor)
+          .await(
+              () -> {
+                countAhead(expiry);
+                sampleAhead(options);
+              });
     }
     if (files != null && sql == null) {
       InputFiles input = InputFiles.of(files, System.err::println);
@@ -200,6 +208,13 @@ abstract class LoadCommand implements Runnable {
     }
   }
 
+  private void sampleAhead(LoadOptions options) {
+    if (!dryRun && !options.delete() && !options.accepted().drift()) {
+      BankClient client = opened.get().client(bank);
+      sampling = opened.get().scheduler().fork("sample", () -> EarlySample.of(client));
+    }
+  }
+
   private String expire(ClusterFolder folder, ExpireBefore expiry, LoadReceipt load) {
     try {
       Optional<ExpiryCount> ahead =
@@ -247,6 +262,9 @@ abstract class LoadCommand implements Runnable {
               names -> confirmation.confirmer(folder, bank).confirmOrder(names));
       if (waitFor != null || completes != null) {
         loader.awaitedByLists();
+      }
+      if (sampling != null && sampling.state() == Future.State.SUCCESS) {
+        loader.use(sampling.resultNow());
       }
       return work.apply(loader);
     }

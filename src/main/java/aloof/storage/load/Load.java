@@ -21,6 +21,7 @@ import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
+import aloof.storage.catalog.Etags;
 import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.Bundle;
@@ -96,6 +97,7 @@ public final class Load implements AutoCloseable {
   private final Scheduler scheduler;
   private final CatalogResult begun;
   private final long begunInLife;
+  private final String etagAtStart;
   private final long bundleUnderBytes;
   private final Supplier<Target> target;
   private final Uploader uploader;
@@ -166,6 +168,7 @@ public final class Load implements AutoCloseable {
     this.precondition = precondition.map(given -> given.begunAt(reply.getUpdate().getSeen()));
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
+    this.etagAtStart = Etags.format(reply.getUpdate().getSeen());
     this.begunInLife = Catalog.life(head);
     this.renewedNanos = scheduler.nanos();
     this.bundleUnderBytes = reply.getUpdate().getTakesBundles() ? bundleUnderBytes : 0;
@@ -195,6 +198,10 @@ public final class Load implements AutoCloseable {
    */
   public Optional<LoadReceipt> committed() {
     return begun.hasReceipt() ? Optional.of(begun.getReceipt()) : Optional.empty();
+  }
+
+  String etagAtStart() {
+    return etagAtStart;
   }
 
   /** What a row holds. Under a key that was committed before, it is what the rows held then. */
@@ -309,7 +316,7 @@ public final class Load implements AutoCloseable {
     return receipt;
   }
 
-  /** The catalog's when it last answered. See {@link aloof.storage.catalog.Etags#after}. */
+  /** The catalog's when it last answered. See {@link Etags#after}. */
   public long revision() {
     return revision;
   }
