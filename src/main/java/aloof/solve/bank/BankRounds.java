@@ -114,6 +114,9 @@ abstract class BankRounds extends BankPart {
               .toList();
     } else {
       gate.release(counted.subList(0, Math.min(counted.size(), order.getMost())), order);
+      // A score over the bound that a record left with shows a bug.
+      counted.forEach(
+          one -> contenders.find(one.id).ifPresent(left -> left.lower(one.bound, one.by)));
       counted = List.of();
     }
   }
