@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  * without distances: whoever had both could locate records. For one thread at a time.
  */
 final class Broker {
-  /** A probe waits this long for the last tenth of its banks, or as long as the others took. */
-  private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
+  /**
+   * A probe waits this long for the last tenth of its banks, or half as long as the others took.
+   */
+  private static final Duration LEAST_GRACE = Duration.ofMillis(400);
 
   /** Fewer banks than this may all give k distances. */
   private static final int MANY_BANKS = 8;
@@ -112,6 +115,11 @@ final class Broker {
               one.exact ? Float.POSITIVE_INFINITY : Codec.upper(Squares.radius(one.nearest, k)));
     }
     return verdicts.build();
+  }
+
+  /** While a wave lasts, the other banks' inquiries wait a little for this one's. */
+  <T> T during(Supplier<T> wave) {
+    return relay.during(wave);
   }
 
   /** Blocks until the batch has its verdicts. */
@@ -268,7 +276,7 @@ final class Broker {
       scheduler.join(most);
       scheduler.await(
           CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
-          Duration.ofNanos(Math.max(LEAST_GRACE.toNanos(), scheduler.nanos() - start)));
+          Duration.ofNanos(Math.max(LEAST_GRACE.toNanos(), (scheduler.nanos() - start) / 2)));
     }
   }
 

@@ -319,6 +319,10 @@ public final class Hub {
 
   /** Serves one bank's batches until it has ended the wave. */
   private WaveReport drive(Broker broker, Wave.Builder wave, EntryMessage cutoff) {
+    return broker.during(() -> serve(broker, wave, cutoff));
+  }
+
+  private WaveReport serve(Broker broker, Wave.Builder wave, EntryMessage cutoff) {
     Advance.Builder advance = Advance.newBuilder();
     while (true) {
       AdvanceReply reply =

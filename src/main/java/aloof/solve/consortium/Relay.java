@@ -10,11 +10,14 @@ import aloof.solve.protocol.BrokenInvariant;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -28,11 +31,21 @@ final class Relay {
    */
   private static final int WORTH_A_SECOND = 2048;
 
-  private record Waiting(Inquiry inquiry, CompletableFuture<Distances> answer) {}
+  /**
+   * How long an inquiry waits for each other bank that may be about to send one. Without this, the
+   * cost of tiny messages took two thirds of the hub's time in 50 banks.
+   */
+  private static final Duration LINGER = Duration.ofMillis(3);
+
+  /** So few banks' messages are never many. */
+  private static final int FEW = 4;
+
+  private record Waiting(Inquiry inquiry, long since, CompletableFuture<Distances> answer) {}
 
   private final Calls calls;
   private final int batchLimit;
   private final Scheduler scheduler;
+  private final AtomicInteger driving = new AtomicInteger();
 
   /** Two for each bank, so that no probe waits for an exact search. */
   private final List<Line> lines;
@@ -44,9 +57,19 @@ final class Relay {
     lines = IntStream.range(0, 2 * calls.names.size()).mapToObj(at -> new Line(at / 2)).toList();
   }
 
+  /** Counts a bank among those that may send inquiries, for as long as this takes. */
+  <T> T during(Supplier<T> wave) {
+    driving.incrementAndGet();
+    try {
+      return wave.get();
+    } finally {
+      driving.decrementAndGet();
+    }
+  }
+
   /** An inquiry that is cancelled in time is never sent. */
   CompletableFuture<Distances> ask(int bank, Inquiry inquiry) {
-    var waiting = new Waiting(inquiry, new CompletableFuture<>());
+    var waiting = new Waiting(inquiry, scheduler.nanos(), new CompletableFuture<>());
     lines.get(2 * bank + (inquiry.getExhaustive() ? 1 : 0)).add(waiting);
     return waiting.answer;
   }
@@ -55,6 +78,7 @@ final class Relay {
     private final int bank;
     private final Queue<Waiting> queue = new ArrayDeque<>();
     private int senders;
+    private CompletableFuture<Boolean> enough = new CompletableFuture<>();
 
     Line(int bank) {
       this.bank = bank;
@@ -62,6 +86,9 @@ final class Relay {
 
     synchronized void add(Waiting waiting) {
       queue.add(waiting);
+      if (isLong() || queue.size() >= driving.get() - 1) {
+        enough.complete(true);
+      }
       if (senders == 0 || (senders == 1 && isLong())) {
         senders++;
         scheduler.start("relay", this::send);
@@ -71,6 +98,24 @@ final class Relay {
     private boolean isLong() {
       return queue.stream().mapToInt(waiting -> waiting.inquiry.getRadiiCount()).sum()
           >= WORTH_A_SECOND;
+    }
+
+    private List<Waiting> gather() {
+      long left;
+      CompletableFuture<Boolean> sooner;
+      synchronized (this) {
+        left =
+            queue.isEmpty()
+                ? 0
+                : queue.element().since
+                    + LINGER.toNanos() * (driving.get() - FEW)
+                    - scheduler.nanos();
+        sooner = enough;
+      }
+      if (left > 0) {
+        scheduler.await(sooner, Duration.ofNanos(left));
+      }
+      return take();
     }
 
     /** An empty list ends the sender. */
@@ -86,11 +131,12 @@ final class Relay {
         taken.add(queue.remove());
       }
       senders -= taken.isEmpty() ? 1 : 0;
+      enough = queue.isEmpty() && enough.isDone() ? new CompletableFuture<>() : enough;
       return taken;
     }
 
     private void send() {
-      for (List<Waiting> taken = take(); !taken.isEmpty(); taken = take()) {
+      for (List<Waiting> taken = gather(); !taken.isEmpty(); taken = gather()) {
         try {
           var all =
               Inquiries.newBuilder().addAllInquiries(Lists.transform(taken, Waiting::inquiry));
