@@ -102,15 +102,9 @@ final class HomeLadder {
   /** The best so many that are ready and over the floor, or all if there are fewer. */
   List<Contender> ready(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
     inflow.catchUp();
-    // The floor rises with the records that turn up, so no pass goes far beyond those so far.
-    double width =
-        (double)
-            (contenders.left.isEmpty()
-                ? wanted
-                : Math.min(wanted, Math.max(LEAST_BEAM, (long) WIDENING * contenders.left.size())));
     // For the shards, and then for each rung.
     double[] widths = new double[1 + READY];
-    Arrays.fill(widths, width);
+    Arrays.fill(widths, (double) wanted);
     while (true) {
       centers.meet(contenders.open().toList());
       published.meet(contenders.open().filter(Contender::isReady).toList());

@@ -29,6 +29,11 @@ final class Sizer {
    */
   private static final double SLOW_GROWTH = 0.5;
 
+  /** The same while they are still this many times the level, and so a small part of all. */
+  private static final double FAR_GROWTH = 1.5;
+
+  private static final double FAR = 1.2;
+
   /** The same while a bank forecasts, which it can only do between two waves. */
   private static final double DOUBTED_GROWTH = 0.25;
 
@@ -59,6 +64,9 @@ final class Sizer {
 
   /** Whether the last count had groups that go first. */
   private boolean groupsFirst;
+
+  /** Whether the last wave ended far over the level. */
+  private boolean far;
 
   private double level;
 
@@ -92,14 +100,15 @@ final class Sizer {
     int least = missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
     return lots.guide(wave)
         .setMissing(missing)
-        .setWidth(
-            (int)
-                Math.max(
-                    least,
-                    (doubted || Reuse.servesAgain(question) ? SLOW_GROWTH : GROWTH)
-                        * (double) sent))
+        .setWidth((int) Math.max(least, growth() * (double) sent))
         .setRound(round)
         .setLevel(round == 0 ? usualCutoff() : Math.max(level, floor));
+  }
+
+  private double growth() {
+    return doubted
+        ? SLOW_GROWTH
+        : !Reuse.servesAgain(question) ? GROWTH : far ? FAR_GROWTH : SLOW_GROWTH;
   }
 
   /**
@@ -125,6 +134,7 @@ final class Sizer {
             wave.getLevel(),
             Histogram.highestWith(width, all),
             Math.min(NEARLY * depth, Histogram.highestWith(1, all)));
+    far = least > FAR * wave.getLevel() && wave.getLot() == 1 && round > 0;
     double above = Histogram.bound(Histogram.bin(least) + 1);
     double sure = all.applyAsDouble(above);
     double tied = all.applyAsDouble(least) - sure;
