@@ -44,6 +44,7 @@ Narrow waves are dear, so a bank stops doubting once its sample's open records w
 | A candidate without a proof had its score for a hint, so it wasn't recalled, and left a wave later | 201 of 223 recalled, 2 waves | All, 1 wave |
 | A listed tie's hint was under its score, so it wasn't recalled | 427 of 595 recalled, and no cut-off | 527 and the cut-off, but no fewer new records |
 | A proof's bound made a record's reach too short for the center that settles it, and it never looked again | 239 new records on the second night of `copies` | Under the limit of 60. Only 7 left after the recall |
+| A rerun may only send its first run's records, and looked for more of those than there were, so all others climbed. The engineer of late records, a model, saw a day's rerun take 75 to 128 s for 2 to 3 | 1,339 records at the gateways after 642 | Under half as many again. Its case of 24 million was not repeated |
 | A small batch went to all banks at once, with its radius from home | 980 distances a candidate in 30 banks | Under 400, since each bank gives twice its expected share |
 
 [A small bank's near misses](bugs/waves-search-exactly-for-near-misses.md) still cost twice the exact searches.

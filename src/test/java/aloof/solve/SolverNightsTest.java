@@ -244,6 +244,27 @@ class SolverNightsTest {
     }
   }
 
+  /** Some banks have sent fewer records than a first wave asks of them. */
+  @Test
+  void aRerunTakesNoMoreRecordsUpTheRungsThanItsFirstRun() {
+    inOrders(
+        1,
+        threads -> {
+          MemoryConsortium consortium = consortium("cards", 40_000, 4, 1, threads);
+          LongAdder handed = new LongAdder();
+          consortium.garbler =
+              reply -> {
+                handed.add(reply.getLifted().getSquaresCount());
+                return reply;
+              };
+          var question = Question.newBuilder().setTop(200).setNeighbors(K).setCold(true);
+          List<Entry> list = consortium.run(question).list();
+          long first = handed.sumThenReset();
+          assertEquals(list, consortium.rerun(question).list());
+          assertTrue(handed.sum() <= 1.5 * first, handed + " after " + first);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRerunSpendsNoRoomOnAnotherRunsRecords(boolean cold) {

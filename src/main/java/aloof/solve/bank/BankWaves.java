@@ -238,8 +238,7 @@ final class BankWaves extends BankPart {
       gate.recallAll(order);
       keepsakes.restart();
     } else if (order.getCounting()) {
-      Predicate<Contender> among =
-          waitsForName(order, shared).negate().and(one -> gate.allows(one, order));
+      Predicate<Contender> among = waitsForName(order, shared).negate();
       counted = free ? chooser.count(order, among).build() : WaveReport.getDefaultInstance();
     } else if (free) {
       chooser.release(order);

@@ -204,8 +204,19 @@ final class Chooser {
   WaveReport.Builder count(Wave wave, Predicate<Contender> among) {
     long wanted = width(wave);
     double floor = wave.hasGroupFloor() ? wave.getGroupFloor() : Double.POSITIVE_INFINITY;
+    Predicate<Contender> allowed = one -> gate.allows(one, wave);
+    // A rerun's own records may be fewer than wanted, and all others would climb in their search.
     List<Contender> ready =
-        home.ready(wanted, () -> Math.max(wave.getLeast(), Math.min(floor, level(wave))), among);
+        home
+            .ready(
+                wanted,
+                () -> Math.max(wave.getLeast(), Math.min(floor, level(wave))),
+                wave.getCare() == Wave.Care.CONFINED || view.cutoff().score() == 0
+                    ? among
+                    : among.and(allowed))
+            .stream()
+            .filter(allowed)
+            .toList();
     int left = contenders.left.size();
     forecast.observe(left);
     doubts |=
