@@ -73,12 +73,13 @@ One night before the changes had taken 1.30 s for that. A cold run of both lists
 | The own index is tidied beside the one in use | What a night in the midst of it must redo | The masks and the fringe, 3 s | Nothing. Only a test shows it |
 | A node that gains a partition starts from its old index | Rows indexed before it can answer | All | That partition's. Only a test shows it |
 
-The larger slack takes up to 220 MB from the page cache in a long run. We did not measure what that costs on 4 GiB.
+The larger slack takes up to 220 MB from the page cache. On machines with three runs at once, nodes held 1.8 GB and the median had 75,000 major faults. So it is now given only while the heap stays under 1 GB of 4. That was not timed again.
 The foreseen expiry helps only if nothing else has died: a night with one correction scans all references, as before.
 
 ## Wrong guesses
 
 - We lowered the heap's slack at rest so that a night begins with little garbage. While the index was tidied, that made a full collection every second, 6 s beside 8 s of work. An early one now comes at most every 15 s.
+- Once overdue, proofs were saved every second again, as whole files on three machines. In a run of 115 s a node wrote 840 MB, over half of its writing CPU for proofs. They now wait 40 s anew after each time. That was not timed again.
 - We meant to have nodes ask the catalog after each check, so as not to wait for a heartbeat. But each check already brings a node's view up to the loads before it, and the run's own opening asks. It would hide at most the half second between the last commit and the run, for several hundred more queries at the busiest moment. Not built.
 - We suspected the index of the run on an old snapshot that stayed in its first wave for 240 s. We could not repeat it. On one node such a run opened in 4 s, most of it a join of all ids. Its lists each made their own index, and now share one. The cause is still unknown.
 

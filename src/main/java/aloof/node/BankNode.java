@@ -227,7 +227,15 @@ public final class BankNode {
             checker.prepare(name, deadline::check);
           }
         });
-    betweenNights("saving of proofs", SECOND, PROOFS_DELAY, _ -> proofs.save());
+    betweenNights(
+        "saving of proofs",
+        SECOND,
+        PROOFS_DELAY,
+        deadline -> {
+          proofs.save();
+          // Each time writes whole files on three machines.
+          deadline.reset();
+        });
     betweenNights(
         "tidying of proofs",
         MANY_SECONDS,

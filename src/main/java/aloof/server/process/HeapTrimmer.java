@@ -17,6 +17,9 @@ public final class HeapTrimmer {
   /** An idle node collects early at most this often, since a chore can make garbage fast. */
   private static final Duration BETWEEN_EARLY_TRIMS = Duration.ofSeconds(15);
 
+  /** Past this share of the largest heap, more slack would push the index out of memory. */
+  private static final double ROOMY_SHARE = 0.3;
+
   private HeapTrimmer() {}
 
   /** A heap under {@code fromBytes} is left alone. */
@@ -36,20 +39,26 @@ public final class HeapTrimmer {
     while (true) {
       scheduler.sleep(PAUSE);
       boolean early = scheduler.nanos() - trimmedAt >= BETWEEN_EARLY_TRIMS.toNanos();
-      double share =
-          stages
-              .get()
-              .map(stage -> stage.isBusy() || stage.inRun() ? 2 : early ? 0.5 : 1)
-              .orElse(1.0);
       // G1 frees part of what it has found dead only in its next few pauses.
       live = Math.min(live, usedBytes());
-      long slack = Math.max((long) (share * LEAST_SLACK_BYTES), live / 4);
+      long slack = Math.max(leastSlack(stages.get(), live, early), live / 4);
       if (usedBytes() > Math.max(fromBytes, live + slack)) {
         System.gc();
         live = usedBytes();
         trimmedAt = scheduler.nanos();
       }
     }
+  }
+
+  private static long leastSlack(Optional<Stage> stage, long live, boolean early) {
+    if (stage.isEmpty()) {
+      return LEAST_SLACK_BYTES;
+    }
+    if (stage.get().isBusy() || stage.get().inRun()) {
+      long room = (long) (ROOMY_SHARE * Runtime.getRuntime().maxMemory()) - live;
+      return Math.clamp(room, LEAST_SLACK_BYTES, 2 * LEAST_SLACK_BYTES);
+    }
+    return early ? LEAST_SLACK_BYTES / 2 : LEAST_SLACK_BYTES;
   }
 
   /** Garbage included. */

@@ -133,6 +133,9 @@ class ErasureTest {
 
     full.capacity(1L << 39);
     bank.client.compact();
+    assertFalse(bank.disks.keySet().stream().anyMatch(this::hasSecret));
+    // The repair of the other damaged files may be writing a draft just now.
+    bank.sim.runUntil(() -> files.equals(bank.copies().keySet()), Duration.ofSeconds(1));
     assertErasedInPlace();
   }
 
