@@ -519,6 +519,11 @@ final class MemoryConsortium implements Banks {
     return rerun(question);
   }
 
+  /** Takes this for the last committed run of its kind. */
+  void remember(RunKeeper.Precedent like) {
+    lists.put(kind(like.question().toBuilder()), like);
+  }
+
   /** The last committed run of a like question. */
   RunKeeper.Precedent last(Question.Builder question) {
     return Objects.requireNonNull(lists.get(kind(question)));

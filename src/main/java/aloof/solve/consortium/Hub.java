@@ -111,7 +111,7 @@ public final class Hub {
 
     earlierCopies = keeper.copies();
     precedent = isLadder() ? keeper.precedent() : Optional.empty();
-    thrift = new Thrift(question, precedent.map(Precedent::question));
+    thrift = new Thrift(question, precedent);
     sizer = new Sizer(question, calls.names.size());
   }
 
@@ -310,6 +310,7 @@ public final class Hub {
                 brokers.get(bank),
                 wave.toBuilder()
                     .setMost(most.applyAsInt(bank))
+                    .setLeast(thrift.least(calls.names.get(bank)))
                     .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank)))
                     .setShare((double) banks.get(bank).getNeighborhood() / neighbors)
                     .setListableShare((double) banks.get(bank).getListable() / listable)

@@ -30,10 +30,14 @@ final class Thrift {
    */
   private double least;
 
-  /** {@code earlier} is that of the run's precedent. */
-  Thrift(Question question, Optional<Question> earlier) {
+  /** The run that this one repeats, for as long as its cut-offs are relied on. */
+  private Optional<Precedent> first;
+
+  Thrift(Question question, Optional<Precedent> precedent) {
+    Optional<Question> earlier = precedent.map(Precedent::question);
     earlierRun = earlier.map(Question::getRun).orElse(0L);
     repeats = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
+    first = precedent.filter(old -> repeats && old.list().size() == question.getTop());
     cares =
         new ArrayDeque<>(
             repeats
@@ -48,10 +52,25 @@ final class Thrift {
   }
 
   Wave.Builder guide(Wave.Builder wave) {
-    return wave.setEarlierRun(earlierRun)
-        .setRepeats(repeats)
-        .setCare(cares.element())
-        .setLeast(least);
+    return wave.setEarlierRun(earlierRun).setRepeats(repeats).setCare(cares.element());
+  }
+
+  /**
+   * No lower bound is needed from a bank. A rerun ends at its first run's cut-offs. Without them, a
+   * bank would search all its records for a wave's worth of those that may leave.
+   */
+  double least(String bank) {
+    return Math.max(
+        least,
+        first
+            .map(
+                old ->
+                    Math.min(
+                        old.list().getLast().score(),
+                        old.question().getPerBank() == 0
+                            ? Double.POSITIVE_INFINITY
+                            : old.ownCutoffs().getOrDefault(bank, 0.0)))
+            .orElse(0.0));
   }
 
   /**
@@ -67,6 +86,7 @@ final class Thrift {
             .max(Comparator.comparingDouble(WaveReport::getWithheld));
     Optional<WaveReport> limited = highest.filter(report -> !report.getLimit().isEmpty());
     least = goesOn ? 0 : limited.map(WaveReport::getWithheld).orElse(0.0);
+    first = first.filter(_ -> !stuck || highest.isPresent());
     if (cares.element() == Care.RECALLING || (stuck && highest.isPresent() && cares.size() > 1)) {
       cares.remove();
       return Optional.empty();

@@ -1,0 +1,71 @@
+package aloof.solve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Entry;
+import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.solve.consortium.RunKeeper;
+import aloof.synthetic.BankShares;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Timeline;
+import aloof.synthetic.Workload;
+import aloof.task.ThreadScheduler;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a day's lists cost beside the last ones. */
+class DayWavesTest {
+  private static final List<Integer> NODES = List.of(3, 1, 1);
+
+  private final MemoryConsortium consortium =
+      new MemoryConsortium(Generator.SCHEMA, NODES, new ThreadScheduler(1));
+  private final Days days =
+      new Days(
+          consortium,
+          new Generator(Workload.PAYMENTS, 5, 50_000, new BankShares(NODES), new Timeline(4)));
+
+  private Question.Builder day() {
+    consortium.cap = Long.MAX_VALUE;
+    return Question.newBuilder()
+        .setTop(200)
+        .setPerBank(40)
+        .setNeighbors(10)
+        .setWindow(days.newest());
+  }
+
+  @Test
+  void aRerunSettlesMostOfTheDayOnItsNodes() {
+    var first = consortium.run(day());
+    var again = consortium.rerun(day());
+    assertEquals(first.list(), again.list());
+    // The day has about 12,500 records.
+    assertTrue(climbed(again) <= 2000, climbed(again) + " after " + climbed(first));
+  }
+
+  private static long climbed(MemoryConsortium.Result result) {
+    return result.progress().getRungsList().stream()
+        .filter(rung -> rung.getName().startsWith("own bank"))
+        .mapToLong(RungCount::getSettled)
+        .sum();
+  }
+
+  @Test
+  void aGuideThatIsFarTooHighChangesNoList() {
+    consortium.run(day());
+    RunKeeper.Precedent last = consortium.last(day());
+    days.next(true);
+    List<Entry> truth = consortium.run(day().setMethod(Question.Method.CLASSIC)).list();
+    consortium.remember(
+        new RunKeeper.Precedent(
+            last.question(),
+            Lists.transform(last.list(), one -> new Entry(one.bank(), one.id(), 100 * one.score())),
+            last.records(),
+            last.recordsInWindow(),
+            Maps.transformValues(last.ownCutoffs(), cutoff -> 100 * cutoff)));
+    assertEquals(truth, consortium.run(day()).list());
+  }
+}
