@@ -3,7 +3,7 @@
 ## The problem
 
 Every machine loads 250,000 arrivals at once, and the oldest day expires. In 0.6.0 that took 5.7 s in a bank of 3 and 11.9 s in one of 40, and 12 and 34 s at the peak. Three copies should cost 2 s.
-A review blamed the calls, which grow with the square of a bank, the repeated commits, the expiry's hold, and the wait for the slowest holder. **The aim was 5 s in any bank up to 222, and it is not met.**
+A review blamed the calls, which grow with the square of a bank, the repeated commits, the expiry's hold, and the wait for the slowest holder. **The aim was 5 s in any bank up to 222, and it is not met.** [A later entry](two-copies-for-the-night.md) goes on from here.
 
 Unless machines are named, figures are from five cores of a host whose load was 20 to 300 on 32, with `payments` files, loaders that stood by, and young, nearly empty banks. CPU seconds varied by a quarter between sittings.
 "Now" includes [the new transport](the-price-of-a-call.md), except where noted.
