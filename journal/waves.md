@@ -80,9 +80,7 @@ The waves are slower for the day's lists here, and let half as many records agai
 | CPU seconds of exact searches; of all named rungs; of the rest | 32; 50; 35 | 11; 24; **102** |
 
 The digests were the same.
-The counts in one JVM, where these lists cost 5% more, did not predict this. The cause is not known. Two guesses: with only two waves, the second's level comes from a first that is too narrow to tell; and "the rest" is the work on each candidate in every bank, which no profile has split yet.
-
-[The second trial](a-bank-of-222.md) also sent about 10,000 for each day's lists, at 400 times the size. So a wave that fills its credit is the first thing to look for.
+The counts in one JVM, where these lists cost 5% more, did not predict this. [The causes, and the counts since,](sizing-the-waves.md) have their own entry.
 
 The default, by rounds, has not slowed. With 5 million in 6 uneven banks of 2 nodes and seed 310877, the last night's lists took 2.85 s (2.27, 2.86) against 0.6.0's 2.87 (2.59, 3.77), and its load 2.16 (2.14, 2.16) against 2.64 (2.52, 2.72). The digests were the same.
 
@@ -95,10 +93,8 @@ The default, by rounds, has not slowed. With 5 million in 6 uneven banks of 2 no
 
 These two came after that trial. In the second, the large bank's waves at home took 28 and 23 s, but the two have not been timed apart. Exact searches still wait for the slowest machine.
 
-## What stands between this and the default
+## What is left
 
-- The counts and times in bold, above all the day's lists on real processes.
 - Two of the old limits in tests, which [are known bugs](waves-by-default.md).
 - Nothing bounds the gateway's open records. It held 452,000 in a cold run of 5.5 billion, and settled members of groups stay while the cut-off is low.
 - A group that is settled at home gets no proof of the bank's own, so its members are probed for each night.
-- Each answer to new points waits for a ledger write.

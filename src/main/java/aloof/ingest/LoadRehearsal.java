@@ -65,8 +65,11 @@ public final class LoadRehearsal {
 
   /** A full collection moves all into the old generation, and leaves the young one empty. */
   private static void tenure(byte[] bytes) {
-    System.gc();
-    Reference.reachabilityFence(bytes);
+    try {
+      System.gc();
+    } finally {
+      Reference.reachabilityFence(bytes);
+    }
   }
 
   private static void read(InputFiles input) {
