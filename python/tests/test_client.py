@@ -64,6 +64,17 @@ def test_a_list_has_every_digit_of_what_was_loaded(
     assert nothing.dtypes.equals(listed.dtypes)
 
 
+def test_a_record_is_followed_up(bank: aloof.Client, stored: pd.DataFrame) -> None:
+    found = bank.find("merchant", "Café & Co", since="2027-01-05T00:00:01Z")
+    ring = stored.iloc[RING - 1 : 0 : -1]
+    for column in ["id", "amount", "merchant"]:
+        assert found[column].tolist() == ring[column].tolist()
+    assert bank.find("merchant", "nobody").dtypes.equals(found.dtypes)
+    nearest = bank.neighbors(FIRST_ID, count=RING - 1)
+    assert set(nearest["id"]) == set(ring["id"])
+    assert nearest["distance"].is_monotonic_increasing
+
+
 def test_scores_in_several_batches_are_exact(bank: aloof.Client, stored: pd.DataFrame) -> None:
     points = stored[["amount", "hour"]].to_numpy()
     distances = np.sort(np.sqrt(((points[:, None] - points) ** 2).sum(axis=2)), axis=1)

@@ -177,10 +177,7 @@ class Client:
         )
         if "after" in review["run"]:
             frame["late"] = pd.Series([row.get("late", False) for row in rows], dtype="bool")
-        attributes = [row.get("attributes", {}) for row in rows]
-        add_named(frame, "attribute_", review["attributes"], attributes, "string")
-        values = [row.get("values", {}) for row in rows]
-        add_named(frame, "feature_", review["features"], values, "float64")
+        _add_stored(frame, review, rows)
         frame.attrs["run"] = review["run"]
         return frame
 
@@ -215,7 +212,12 @@ class Client:
         )
 
     def scores(
-        self, ids: Iterable[int | str], *, snapshot: int | None = None, neighbors: int | None = None
+        self,
+        ids: Iterable[int | str],
+        *,
+        snapshot: int | None = None,
+        neighbors: int | None = None,
+        neighbors_before: str | None = None,
     ) -> pd.DataFrame:
         """The exact pooled scores of own records, all on one snapshot. Each record is disclosed.
 
@@ -233,6 +235,8 @@ class Client:
 
         for batch in _batches(dict.fromkeys(texts)):
             question = {"ids": batch, "snapshot": snapshot, "neighbors": neighbors}
+            if neighbors_before:
+                question["neighborsBefore"] = neighbors_before
             try:
                 answer = self._gateways.call("POST", "/v1/scores/batch", json=question)
             except AloofError as cause:
@@ -250,6 +254,32 @@ class Client:
         frame = so_far()
         if unknown := frame["score"].isna().sum():
             warnings.warn(f"{unknown} of the ids are not stored, and score NaN.", stacklevel=2)
+        return frame
+
+    def find(
+        self, attribute: str, value: str, since: str | None = None, until: str | None = None
+    ) -> pd.DataFrame:
+        """The bank's stored records with an attribute's value: the newest 10,000, newest first."""
+        times = {name: time for name, time in {"since": since, "until": until}.items() if time}
+        query = {"attribute": attribute, "value": value, **times, "format": "json"}
+        found = self._gateways.call("GET", "/v1/find/export", query)
+        if found["total"] > len(found["records"]):
+            warnings.warn(f"These are the newest of {found['total']:,} records.", stacklevel=2)
+        return self._stored(found, found["records"], {})
+
+    def neighbors(self, id_: str | int, count: int = 50) -> pd.DataFrame:
+        """A record's nearest in its own bank, nearest first."""
+        query = {"id": id_texts([id_])[0], "count": count, "format": "json"}
+        found = self._gateways.call("GET", "/v1/neighbors/export", query)
+        return self._stored(found, found["neighbors"], {"distance": "float64"})
+
+    def _stored(self, found: Json, rows: list[Json], more: dict[str, str]) -> pd.DataFrame:
+        frame = table(
+            [{**row, **row.get("verdict", {})} for row in rows],
+            {"id": self._id_type, **more, "verdict": "string", "note": "string"}
+            | {"verdict_revision": "Int64", "time": TIME},
+        )
+        _add_stored(frame, found, rows)
         return frame
 
     def verdicts(self) -> pd.DataFrame:
@@ -348,6 +378,13 @@ class Client:
 
 def _result(run: str | int, view: str) -> str:
     return f"/v1/results/{quote(str(run), safe='')}/{view}"
+
+
+def _add_stored(frame: pd.DataFrame, answer: Json, rows: list[Json]) -> None:
+    attributes = [row.get("attributes", {}) for row in rows]
+    add_named(frame, "attribute_", answer["attributes"], attributes, "string")
+    values = [row.get("values", {}) for row in rows]
+    add_named(frame, "feature_", answer["features"], values, "float64")
 
 
 def _warn_about(run: Json) -> None:

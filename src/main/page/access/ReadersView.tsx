@@ -47,7 +47,9 @@ export function ReadersView() {
   return (
     <section className="card" id="readers">
       <h1>Who viewed or exported a list at {me().bank}</h1>
-      <Hint>Every export is logged. Reading a list is logged once an hour for each person, list and gateway.</Hint>
+      <Hint>
+        Every export and search is logged. Reading a list is logged once an hour for each person, list and gateway.
+      </Hint>
       <Form key={JSON.stringify(filter)} onSubmit={search}>
         <Field label="Who">
           <input id="reader" name="who" defaultValue={who} />
@@ -60,6 +62,7 @@ export function ReadersView() {
             <option value="">Any</option>
             <option value="view">View</option>
             <option value="export">Export</option>
+            <option value="search">Search</option>
           </select>
         </Field>
         <Field label="From">
@@ -88,9 +91,13 @@ export function ReadersView() {
               [
                 'Action',
                 (entry) =>
-                  entry.action === 'export' ? <Chip tone="warn">Export</Chip> : <Chip tone="plain">View</Chip>,
+                  entry.action === 'export' ? (
+                    <Chip tone="warn">Export</Chip>
+                  ) : (
+                    <Chip tone="plain">{entry.action === 'search' ? 'Search' : 'View'}</Chip>
+                  ),
               ],
-              ['List', (entry) => <a href={link('runs', entry.run)}>Run {entry.run}</a>, 'bank'],
+              ['List', (entry) => entry.run && <a href={link('runs', entry.run)}>Run {entry.run}</a>, 'bank'],
               ['Token or session', ({ account }) => <Id>{account}</Id>],
               ['Address', ({ address }) => address],
               ['Filters', (entry) => <Typed>{entry.query?.replaceAll('&', ', ')}</Typed>],

@@ -7,6 +7,7 @@ import { decideCase, writeNote } from '../record/judging';
 import { KINDS, VERDICTS } from '../record/labels';
 import { saving } from '../record/saving';
 import { useCursor } from '../shell/cursor';
+import { link } from '../shell/place';
 import { plural } from '../ui/format';
 import { Field } from '../ui/forms';
 import { type Case, Verdicts } from './Cases';
@@ -46,7 +47,10 @@ export function CaseVerdict(name: CaseName) {
       <div className="byline" role="status">
         {shown ? (
           <>
-            <strong>A case of {plural(shown.records, 'listed record')}</strong> <Verdicts of={shown} />
+            <strong>A case of {plural(shown.records, 'listed record')}</strong> <Verdicts of={shown} />{' '}
+            <a id="all-stored" href={link('search', undefined, { attribute, value })}>
+              All stored
+            </a>
           </>
         ) : (
           <small>{data ? 'No listed record has this value.' : (error?.message ?? 'Loading…')}</small>

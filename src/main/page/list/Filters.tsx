@@ -1,14 +1,14 @@
 import { useRef } from 'react';
 import { download } from '../api/client';
-import { useAction } from '../api/queries';
 import { me } from '../api/session';
 import { store } from '../api/store';
 import type { Schemas } from '../api/types';
 import { CHANGES, VERDICT_OPTIONS } from '../record/labels';
 import { leaveField, useCursor } from '../shell/cursor';
 import { adjust, type Params, usePlace } from '../shell/place';
+import { Exports as Buttons } from '../ui/Exports';
 import { count } from '../ui/format';
-import { Failure, Field, Form, Select } from '../ui/forms';
+import { Field, Form, Select } from '../ui/forms';
 import { Typed } from '../ui/parts';
 
 const ALL_BANKS = '*';
@@ -140,27 +140,8 @@ function FindCase({ by }: { by: string }) {
   );
 }
 
-export function Exports({ run, filter }: { run: string; filter: Filter }) {
-  const save = useAction((format: string) =>
-    download('GET /v1/results/{run}/export', { path: { run }, query: { ...filter, format } }),
-  );
-  return (
-    <>
-      <span className="exports" aria-busy={save.isPending}>
-        <small className="roomy">Export</small>
-        {['csv', 'json'].map((format) => (
-          <button
-            key={format}
-            type="button"
-            id={`export-${format}`}
-            title={`Export these rows as ${format.toUpperCase()}`}
-            onClick={() => save.run(format)}
-          >
-            {format.toUpperCase()}
-          </button>
-        ))}
-      </span>
-      <Failure text={save.error && `Not exported. ${save.error.message}`} />
-    </>
-  );
-}
+export const Exports = ({ run, filter }: { run: string; filter: Filter }) => (
+  <Buttons
+    save={(format) => download('GET /v1/results/{run}/export', { path: { run }, query: { ...filter, format } })}
+  />
+);

@@ -17,6 +17,13 @@ export function CaseLink({ attribute, value }: { attribute: string; value: strin
   );
 }
 
+/** The same, for all of the bank's stored records. */
+export const SharingLink = ({ attribute, value }: { attribute: string; value: string }) => (
+  <a href={link('search', undefined, { attribute, value })} title={`All stored records with the ${attribute} ${value}`}>
+    <Typed>{value}</Typed>
+  </a>
+);
+
 /** What only the record's own bank knows of it. */
 export const Attributes = ({ row }: { row: Row }) =>
   (row.time || row.attributes || row.pseudonym) && (
@@ -25,7 +32,7 @@ export const Attributes = ({ row }: { row: Row }) =>
         {row.time && <Fact name="Time">{time(row.time)}</Fact>}
         {Object.entries(row.attributes ?? {}).map(([name, value]) => (
           <Fact key={name} name={name}>
-            <Typed>{value}</Typed>
+            <SharingLink attribute={name} value={value} />
           </Fact>
         ))}
         {row.pseudonym && (

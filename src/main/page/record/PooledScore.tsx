@@ -13,12 +13,12 @@ export function PooledScore({ id, run }: { id: string; run: string }) {
 }
 
 function Offer({ id, run: { snapshot, neighbors, without, neighborsBefore } }: { id: string; run: Run }) {
-  const ask = useAction(() => call('POST /v1/scores', { body: { id, snapshot, neighbors } }));
-  if (without || neighborsBefore) {
+  const ask = useAction(() => call('POST /v1/scores', { body: { id, snapshot, neighbors, neighborsBefore } }));
+  if (without) {
     return (
       <p id="pooled-score" className="hint">
-        A single pooled score is against all records of all banks, so it doesn’t compare with this list, which{' '}
-        {without ? `leaves out ${without.join(', ')}` : 'has only older records as neighbors'}.
+        A single pooled score is against all records of all banks, so it doesn’t compare with this list, which leaves
+        out {without.join(', ')}.
       </p>
     );
   }
@@ -30,7 +30,8 @@ function Offer({ id, run: { snapshot, neighbors, without, neighborsBefore } }: {
             <Fact name="Pooled score">{score(ask.data.score)}</Fact>
           </Facts>
           <Hint>
-            Exact, on snapshot {ask.data.snapshot}. Logged as a disclosure in run {ask.data.run}.
+            Exact, on snapshot {ask.data.snapshot}
+            {neighborsBefore && ', against the older records'}. Logged as a disclosure in run {ask.data.run}.
           </Hint>
         </>
       ) : (

@@ -24,6 +24,8 @@ interface Props {
   /** What the list already says of it, so that the panel needn't wait for the gateway. */
   listed?: Schemas['OwnRecord'];
   colleagues: string[];
+  /** A search has found it, though it may be newer than the list's snapshot. */
+  stored?: boolean;
   leaving?: boolean;
   pastEnd?: boolean;
   steps?: ReactNode;
@@ -45,6 +47,7 @@ export function RecordPanel({
   where,
   listed,
   colleagues,
+  stored = false,
   leaving = false,
   pastEnd = false,
   steps,
@@ -67,7 +70,7 @@ export function RecordPanel({
   const { question } = usePlace().params;
   const drafted = drafts.use().some((draft) => draft.id === id);
   const [judgeable, setJudgeable] = useState(false);
-  if (!judgeable && (shown || drafted || verdict.data?.history.length)) setJudgeable(true);
+  if (!judgeable && (shown || stored || drafted || verdict.data?.history.length)) setJudgeable(true);
   // Until the first read comes, only this tells of her own change.
   answered.use();
   // Keys wait until there is a form for them, and it knows which verdict it would change.
@@ -107,6 +110,13 @@ export function RecordPanel({
             record={shown}
             lookup={shown === record.data || gone ? 'done' : record.error ? 'failed' : 'pending'}
           />
+        )}
+        {(shown || stored) && (
+          <p>
+            <a id="nearest" href={link('search', undefined, { near: id })}>
+              Its nearest records in this bank
+            </a>
+          </p>
         )}
         {shown?.features && !shown.row.rank && !shown.row.bankRank && (
           <PooledScore key={`${run} ${id}`} id={id} run={run} />

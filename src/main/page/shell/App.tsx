@@ -7,6 +7,7 @@ import { ListView, lastFilters } from '../list/ListView';
 import { LoadsView } from '../loads/LoadsView';
 import { PrivacyView } from '../privacy/PrivacyView';
 import { RunsView } from '../runs/RunsView';
+import { SearchView } from '../search/SearchView';
 import { useTitle } from '../ui/hooks';
 import { Typed } from '../ui/parts';
 import { unsavedWork } from '../ui/unsaved';
@@ -27,6 +28,7 @@ interface Section {
 
 const SECTIONS: Section[] = [
   { name: 'list', title: 'List', roles: ['analyst'], View: ListView },
+  { name: 'search', title: 'Search', roles: ['analyst'], View: SearchView },
   { name: 'verdicts', title: 'Verdicts', roles: ['analyst'], View: VerdictsView },
   { name: 'outcomes', title: 'Outcomes', roles: ['analyst'], View: OutcomesView },
   { name: 'privacy', title: 'Privacy', roles: ['auditor'], View: PrivacyView },

@@ -1,13 +1,11 @@
 import { useApi } from '../api/queries';
 import { me } from '../api/session';
-import { listLink } from '../list/questions';
 import { Lookup } from '../record/Lookup';
 import { VERDICT_OPTIONS, VerdictChip } from '../record/labels';
+import { OnItsList } from '../record/OnItsList';
 import { usePresence } from '../record/presence';
 import { RecordLink, recordRow } from '../record/RecordLink';
-import { RecordPanel } from '../record/RecordPanel';
 import { WorkBar } from '../record/WorkBar';
-import { useConnection } from '../shell/connection';
 import { adjust, useOffset, usePlace } from '../shell/place';
 import { time } from '../ui/format';
 import { Select } from '../ui/forms';
@@ -77,31 +75,4 @@ export function VerdictsView() {
       </div>
     </div>
   );
-}
-
-/** A record on the newest list that has it, or else beside the latest list. */
-function OnItsList({ id, colleagues }: { id: string; colleagues: string[] }) {
-  const { status } = useConnection();
-  const query = useApi('GET /v1/listing', { query: { id } }, { every: false, patient: true });
-  const where = !query.isPending && (
-    <Loaded query={query}>
-      {({ run, question, provisional, lacks }) => (
-        <Hint>
-          {run ? (
-            <>
-              On{' '}
-              <a href={listLink(status, { run, question }, { id })}>
-                the {provisional && 'provisional '}list of run {run}
-              </a>
-              {question && `, “${question}”`}.
-            </>
-          ) : (
-            'No recent list has it. This is its place beside the latest.'
-          )}{' '}
-          {lacks}
-        </Hint>
-      )}
-    </Loaded>
-  );
-  return <RecordPanel id={id} run={query.data && (query.data.run ?? 'latest')} where={where} colleagues={colleagues} />;
 }

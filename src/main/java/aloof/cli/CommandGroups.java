@@ -34,6 +34,8 @@ final class CommandGroups implements CommandLine.IHelpSectionRenderer {
               "schedule",
               "score",
               "scores",
+              "find",
+              "neighbors",
               "audit",
               "backtest")
           .putAll("Snapshots", "snapshot", "snapshots", "retention", "retire")

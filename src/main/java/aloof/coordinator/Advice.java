@@ -32,7 +32,11 @@ final class Advice {
                   + auditors(bank, "--member-runs standing");
           case STANDING_ONLY ->
               run.getQuestion().getMethod() == Question.Method.SCORE
-                  ? "a single score must have 50 neighbors, or as many as a standing question. Set neighbors to 50, or ask "
+                  ? "a single score must have 50 neighbors, or as many as a standing question. Set neighbors to 50"
+                      + (run.getQuestion().hasNeighborsBefore()
+                          ? " and neighbors-before to a date or a list's time"
+                          : "")
+                      + ", or ask "
                       + anyRun
                   : "a member may only ask a standing question: %s. Or ask the operator to run it, or %s"
                       .formatted(changes(run, history), anyRun);

@@ -98,13 +98,15 @@ final class RecordScorer {
   private RunRecord run(List<ScoreQueue.Asked> batch) {
     List<RecordId> ids = batch.stream().flatMap(asked -> ids(asked.request())).distinct().toList();
     ScoreRequest terms = batch.getFirst().terms();
-    Question question =
+    Question.Builder question =
         Question.newBuilder()
             .setMethod(Question.Method.SCORE)
             .setSnapshot(terms.getSnapshot())
             .setTop(ids.size())
-            .setNeighbors(terms.getNeighbors())
-            .build();
+            .setNeighbors(terms.getNeighbors());
+    if (terms.hasNeighborsBefore()) {
+      question.setNeighborsBefore(terms.getNeighborsBefore());
+    }
     String key = new UUID(scheduler.randomLong(), scheduler.randomLong()).toString();
     String known = Ledger.scoped(config.bank(), ConsortiumClient.hashed(key));
     long term = log.leaderTerm();
@@ -112,7 +114,7 @@ final class RecordScorer {
     try {
       requireLead(term);
       Duration deadline = Duration.ofMillis(terms.getDeadlineMillis());
-      RunRecord run = consortium.await(start(key, question, deadline, term), _ -> {}).run();
+      RunRecord run = consortium.await(start(key, question.build(), deadline, term), _ -> {}).run();
       if (!isScored(run)) {
         // A successor ends the runs that it knows nothing of, and is then asked itself.
         log.catchUp(Incarnation.CONFIRM_WAIT);

@@ -1,6 +1,7 @@
 package aloof.gateway;
 
 import aloof.model.Busy;
+import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
 import aloof.proto.RunRecord;
 import aloof.proto.ScoreRequest;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a bank for the pooled scores of its own records, through failovers. */
 public final class ScoreClient {
@@ -58,8 +60,22 @@ public final class ScoreClient {
    * @param snapshot 0 asks for a new one
    */
   public RunRecord scores(List<String> ids, long snapshot, int neighbors, Duration deadline) {
+    return scores(ids, snapshot, neighbors, null, deadline);
+  }
+
+  /** The same with only the neighbors before a time as people write it, unless that is null. */
+  public RunRecord scores(
+      List<String> ids,
+      long snapshot,
+      int neighbors,
+      @Nullable String neighborsBefore,
+      Duration deadline) {
+    ScoreRequest.Builder asked = ScoreRequest.newBuilder();
+    if (neighborsBefore != null) {
+      asked.setNeighborsBefore(TimeWindows.edge(neighborsBefore));
+    }
     ScoreRequest request =
-        ScoreRequest.newBuilder()
+        asked
             .setKey(new UUID(scheduler.randomLong(), scheduler.randomLong()).toString())
             .addAllIds(ids)
             .setSnapshot(snapshot)

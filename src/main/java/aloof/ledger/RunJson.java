@@ -139,6 +139,7 @@ public final class RunJson {
       long snapshot,
       long records,
       int neighbors,
+      @Nullable Instant neighborsBefore,
       double seconds,
       long crossSiteBytes,
       long disclosedRecords) {}
@@ -310,6 +311,7 @@ public final class RunJson {
         question.getSnapshot(),
         RunResult.records(run),
         question.getNeighbors(),
+        Neighborhood.of(question).before(),
         RunResult.seconds(run),
         RunResult.crossSiteBytes(run),
         RunResult.disclosedRecords(run));

@@ -33,11 +33,10 @@ public final class ScoreRules {
   static void checkStart(Question question, String requestedBy, History history) {
     Limits.checkQuestion(question.getTop(), question.getNeighbors());
     Limits.checkScores(question.getTop());
-    if (question.hasWindow()
-        || question.hasNeighborsBefore()
-        || question.getPerBank() != 0
-        || question.getCold()) {
-      throw new Refusal("A single score takes only a snapshot and a number of neighbors.");
+    if (question.hasWindow() || question.getPerBank() != 0 || question.getCold()) {
+
+      throw new Refusal(
+          "A single score takes only a snapshot, a number of neighbors and their time.");
     }
     boolean covered =
         history

@@ -2,10 +2,13 @@ package aloof.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A record's attributes as it stores them: for each, its length in one byte and its UTF-8. Empty
@@ -17,7 +20,40 @@ public final class Attributes {
   public static final int MAX_BYTES = MAX_COUNT * (1 + MAX_VALUE_BYTES);
   public static final byte[] NONE = {};
 
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("(0|-?[1-9]\\d*)([.,]0)?");
+
   private Attributes() {}
+
+  /**
+   * The values that count as the same, with their common form first. pandas writes the code 5411 as
+   * 5411.0 on a day when its column has a gap. That is stored as it is, since it may be a true text
+   * too.
+   */
+  public static List<String> spellings(String value) {
+    Matcher number = WHOLE_NUMBER.matcher(value);
+    return number.matches()
+        ? List.of(number.group(1), number.group(1) + ".0", number.group(1) + ",0")
+        : List.of(value);
+  }
+
+  /**
+   * Whether the attribute at this place, in the record between two offsets, has one of the values.
+   */
+  public static boolean has(byte[] encoded, int from, int to, int place, List<byte[]> values) {
+    int at = from;
+    for (int i = 0; i < place && at < to; i++) {
+      at += 1 + Byte.toUnsignedInt(encoded[at]);
+    }
+    int length = at < to ? Byte.toUnsignedInt(encoded[at]) : -1;
+    for (int i = 0; i < values.size(); i++) {
+      byte[] value = values.get(i);
+      if (value.length == length
+          && Arrays.equals(encoded, at + 1, at + 1 + length, value, 0, length)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   public static byte[] encode(byte[]... values) {
     int size = 0;

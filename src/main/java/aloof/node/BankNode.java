@@ -49,6 +49,7 @@ import aloof.storage.replica.LoadWarmUp;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceFetcher;
 import aloof.storage.replica.PieceService;
+import aloof.storage.replica.RecordScanner;
 import aloof.storage.replica.RecordService;
 import aloof.storage.replica.Repairer;
 import aloof.storage.replica.SchemaFit;
@@ -165,6 +166,7 @@ public final class BankNode {
     solver.timeWith(recorder);
 
     new RecordService(holdings).serve(endpoint);
+    new RecordScanner(holdings, night, scheduler).serve(endpoint);
     new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
     new PieceService(name, store, slices, follower, sweeper, peers, scheduler).serve(endpoint);

@@ -39,6 +39,7 @@ import aloof.timeline.UsageSampler;
 import aloof.web.Web;
 import aloof.web.audit.ViewRelay;
 import aloof.web.http.WebConfig;
+import aloof.web.review.Searches;
 import aloof.web.run.Gateways;
 import aloof.web.signin.TokenIssuer;
 import aloof.web.state.WebState;
@@ -180,6 +181,7 @@ public final class NodeProcess {
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);
+    new Searches(storage, state, seat.scheduler).serve(guarded);
     Gateways gateways = newGateways(seat);
     StatusService.serveGateway(seat, context, seat.log, bank, gateway);
     WebKeeper web =

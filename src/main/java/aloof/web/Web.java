@@ -26,6 +26,8 @@ import aloof.web.review.OutcomeApi;
 import aloof.web.review.PresenceApi;
 import aloof.web.review.ReviewApi;
 import aloof.web.review.Reviews;
+import aloof.web.review.SearchApi;
+import aloof.web.review.Searches;
 import aloof.web.review.VerdictApi;
 import aloof.web.run.Gateways;
 import aloof.web.run.ResultApi;
@@ -85,6 +87,7 @@ public final class Web {
                 new CaseApi(lists, reviews, state, scheduler).routes(),
                 new OutcomeApi(runs, reviews, state.verdicts).routes(),
                 new ListingApi(gateway, reviews).routes(),
+                new SearchApi(new Searches(client, state, scheduler)).routes(),
                 new PresenceApi(gateway, gateways).routes(),
                 new VerdictApi(gateway, state, scheduler).routes(),
                 new LoadApi(

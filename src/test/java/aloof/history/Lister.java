@@ -53,6 +53,7 @@ final class Lister implements Client {
     second.getWindowBuilder().setSince(since);
     if (listed != 0 && random.nextInt(4) > 0) {
       second.getWindowBuilder().setAfter(listed).setLateMillis(1000L << random.nextInt(8));
+      session.history.note(RunRules.LATE, all.key() + " after " + listed);
     }
     listed = 0;
     if (random.nextInt(4) > 0) {

@@ -12,6 +12,8 @@ import java.util.Map;
 
 /** Checks how runs and other requests end, whatever their lists hold. */
 final class RunRules {
+  static final String LATE = "lists asked with late records";
+
   /** The coordinators time a deadline on their own clocks, which differ a little. */
   private static final long CLOCK_SLACK_MILLIS = 1000;
 
@@ -20,6 +22,7 @@ final class RunRules {
   private final Map<String, Event.Ask> asks;
   private final Map<String, Event.Cancel> cancels;
   private final Map<Long, Event.Retire> retirements;
+  private final List<String> lateAsks;
   private final List<Event.Capped> caps;
   private final List<Event.Loss> losses;
   private final Map<Long, Event.Pinned> pins;
@@ -33,6 +36,12 @@ final class RunRules {
     asks = history.firstBy(Event.Ask.class, Event.Ask::key);
     cancels = history.firstBy(Event.Cancel.class, Event.Cancel::key);
     retirements = history.firstBy(Event.Retire.class, Event.Retire::snapshot);
+    lateAsks =
+        history
+            .all(Event.Note.class)
+            .filter(note -> note.kind().equals(LATE))
+            .map(Event.Note::detail)
+            .toList();
     caps = history.all(Event.Capped.class).toList();
     losses = history.all(Event.Loss.class).toList();
     pins = history.firstBy(Event.Pinned.class, Event.Pinned::snapshot);
@@ -172,6 +181,7 @@ final class RunRules {
         .anyMatch(
             cut ->
                 retired(cut, failure.at())
+                    && lateAsks.contains(failure.key() + " after " + cut)
                     && failure.message().startsWith("Snapshot " + cut + " is retired, so"));
   }
 

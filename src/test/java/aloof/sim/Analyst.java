@@ -119,26 +119,30 @@ final class Analyst {
     List<Long> snapshots = referee.snapshots();
     long old = snapshots.isEmpty() ? 0 : sim.pick(snapshots);
     Duration deadline = sim.chance(0.3) ? sim.millis(1, 30_000) : LONG_DEADLINE;
+    Set<Long> afters = new HashSet<>();
     long asked = sim.nanos();
     try {
       if (extra(0.4)) {
         score(sim.chance(0.5) ? old : 0);
       }
       if (extra(0.3)) {
-        askTogether(question(sim.chance(0.3) ? old : 0), deadline);
+        askTogether(question(sim.chance(0.3) ? old : 0), deadline, afters);
       }
       switch (sim.random().nextInt(14)) {
-        case 0, 1, 2, 3 -> await(start(membership.perhapsWithout(perhapsLate(0)), deadline));
-        case 4, 5 -> await(start(membership.perhapsWithout(perhapsLate(old)), deadline));
+        case 0, 1, 2, 3 ->
+            await(start(membership.perhapsWithout(perhapsLate(0, afters)), deadline));
+        case 4, 5 -> await(start(membership.perhapsWithout(perhapsLate(old, afters)), deadline));
         case 6 -> cancel(start(question(0), deadline));
         case 7 -> cut(deadline);
-        case 8 -> startAtABank(perhapsLate(0), deadline);
+        case 8 -> startAtABank(perhapsLate(0, afters), deadline);
         case 9 -> explain(old);
         case 10 -> keepSnapshotsBriefly();
         default -> retire(old);
       }
     } catch (Refusal e) {
-      checkRefusal(e, asked, old);
+      if (afters.stream().noneMatch(after -> retirements.explainAfter(e.getMessage(), after))) {
+        checkRefusal(e, asked, old);
+      }
     }
   }
 
@@ -185,8 +189,10 @@ final class Analyst {
     return question.build();
   }
 
-  /** Its {@code after} may be any earlier snapshot, also a retired one. */
-  private Question perhapsLate(long snapshot) {
+  /**
+   * It may follow any earlier snapshot, also a retired one, which is added to the set.
+   */
+  private Question perhapsLate(long snapshot, Set<Long> afters) {
     var question = question(snapshot).toBuilder();
     List<Long> earlier =
         referee.snapshots().stream().filter(cut -> snapshot == 0 || cut <= snapshot).toList();
@@ -195,16 +201,17 @@ final class Analyst {
           .getWindowBuilder()
           .setAfter(earlier.get(extras.nextInt(earlier.size())))
           .setLateMillis(extras.nextLong(2 * Loader.SPAN_MILLIS));
+      afters.add(question.getWindow().getAfter());
     }
     return question.build();
   }
 
   /** One question, and the same with another window, lists for the banks or neighbors. */
-  private void askTogether(Question first, Duration deadline) {
+  private void askTogether(Question first, Duration deadline, Set<Long> afters) {
     List<StandingQuestion> questions =
         List.of(
             StandingQuestions.whole(first).toBuilder().setName("first").build(),
-            StandingQuestions.whole(perhapsLate(first.getSnapshot())).toBuilder()
+            StandingQuestions.whole(perhapsLate(first.getSnapshot(), afters)).toBuilder()
                 .setName("second")
                 .setTop(first.getTop() + 1)
                 .setNeighbors(first.getNeighbors())
@@ -434,6 +441,8 @@ final class Analyst {
             .toList();
     int neighbors = sim.pick(List.of(1, 5, 50));
     Duration deadline = sim.millis(1, 90_000);
+    // A midnight, which every bank allows as an edge.
+    String before = extras.nextInt(3) == 0 ? SimProcess.EPOCH.toString() : null;
     Map<String, Long> acknowledged = referee.acknowledged();
     // Side by side, so that they share batches.
     List<CompletableFuture<RunRecord>> asked = new ArrayList<>();
@@ -441,7 +450,8 @@ final class Analyst {
       List<String> one = List.of(world.plan.schema().format(id));
       asked.add(
           process.fork(
-              "score", () -> site.scores(process).scores(one, snapshot, neighbors, deadline)));
+              "score",
+              () -> site.scores(process).scores(one, snapshot, neighbors, before, deadline)));
     }
     for (int i = 0; i < ids.size(); i++) {
       RunRecord run;
@@ -466,6 +476,9 @@ final class Analyst {
     Question question = run.getQuestion();
     if (run.getStatus() == RunRecord.Status.SCORED) {
       sim.mark(question.getTop() > 1 ? "score of a batch checked" : "score checked");
+      if (question.hasNeighborsBefore()) {
+        sim.mark("score with older neighbors checked");
+      }
       sim.check(
           Double.isNaN(run.getScores(0))
               ? !books.pinnedRows(question.getSnapshot()).containsKey(id)

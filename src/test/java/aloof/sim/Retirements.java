@@ -4,16 +4,11 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Which snapshots the operator may have retired, by name or by age, and what that excuses. */
 final class Retirements {
   /** A snapshot's age is the difference of two readings, and each clock may be wrong. */
   private static final Duration DOUBT = Duration.ofMillis(2L * Nemesis.MAX_SKEW_MILLIS);
-
-  private static final Pattern RETIRED_AFTER =
-      Pattern.compile("Snapshot (\\d+) is retired, so nothing tells which records came after it.");
 
   private final Simulation sim;
   private final Referee referee;
@@ -35,11 +30,6 @@ final class Retirements {
 
   /** Whether a refusal is about the request's own snapshot, and true of it. */
   boolean explain(String refusal, long asked, long snapshot) {
-    Matcher after = RETIRED_AFTER.matcher(refusal);
-    if (after.matches()) {
-      long version = Long.parseLong(after.group(1));
-      return named.contains(version) || mayBeTooOld(version);
-    }
     String subject = "Snapshot " + snapshot;
     if (refusal.equals(subject + " is still being cut or used by a run.")) {
       return named.contains(snapshot) && referee.usedSince(snapshot, asked);
@@ -47,6 +37,13 @@ final class Retirements {
     return (refusal.equals(subject + " was retired and can't be run again.")
             || refusal.endsWith(" is unknown or retired."))
         && (named.contains(snapshot) || mayBeTooOld(snapshot));
+  }
+
+  /** The same for the request's {@code after}. */
+  boolean explainAfter(String refusal, long after) {
+    return refusal.equals(
+            "Snapshot " + after + " is retired, so nothing tells which records came after it.")
+        && (named.contains(after) || mayBeTooOld(after));
   }
 
   private boolean mayBeTooOld(long snapshot) {

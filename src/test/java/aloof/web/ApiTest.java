@@ -86,6 +86,10 @@ class ApiTest {
           Map.entry("GET /v1/results/{run}/next", "analyst"),
           Map.entry("GET /v1/results/{run}/outcomes", "analyst"),
           Map.entry("GET /v1/listing", "analyst"),
+          Map.entry("GET /v1/find", "analyst"),
+          Map.entry("GET /v1/find/export", "analyst"),
+          Map.entry("GET /v1/neighbors", "analyst"),
+          Map.entry("GET /v1/neighbors/export", "analyst"),
           Map.entry("PUT /v1/presence", "analyst"),
           Map.entry("POST /v1/logout", ALL),
           Map.entry("GET /v1/sessions", "operator auditor"),
@@ -212,6 +216,22 @@ class ApiTest {
     }
     assertEquals(expected, admin.get("/v1/results/" + secondRun).ok());
     admin.get("/v1/results/999").is(404);
+  }
+
+  @Test
+  @Order(1)
+  void aRecordsNearestAreGivenAndExported() {
+    String own =
+        admin.get("/v1/results/latest/review?bank=bank-01").ok().at("/rows/0/id").asString();
+    assertEquals(50, admin.get("/v1/neighbors" + Http.id(own)).ok().path("neighbors").size());
+    assertEquals(
+        4,
+        admin
+            .get("/v1/neighbors/export" + Http.id(own) + "&count=3")
+            .is(200)
+            .text()
+            .lines()
+            .count());
   }
 
   @Test
@@ -803,10 +823,13 @@ class ApiTest {
             .path("features")
             .size());
 
-    // SignInTest has a provider, and so a session to end. CasesTest has attributes.
+    // SignInTest has a provider, and so a session to end. CasesTest and SearchPageTest have
+    // attributes.
     assertEquals(
         Set.of(
             "DELETE /v1/sessions/{session}",
+            "GET /v1/find",
+            "GET /v1/find/export",
             "GET /v1/results/{run}/cases",
             "PUT /v1/results/{run}/cases",
             "GET /v1/results/{run}/own"),

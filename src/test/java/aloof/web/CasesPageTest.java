@@ -360,10 +360,15 @@ class CasesPageTest {
 
   @Test
   @Order(1)
-  void aListAgainstOlderRecordsOffersNoScoreOfAnotherQuestion() {
+  void aListAgainstOlderRecordsOffersAScoreAgainstTheSameOnes() {
     visit("list/2?id=50");
-    browser.shows("#pooled-score", "older");
-    browser.lists("#score", List.of());
+    browser.click("#score");
+    browser.shows("#pooled-score", "against the older records");
+    String run =
+        browser.texts("#pooled-score").getFirst().replaceAll("(?s).*in run (\\d+).*", "$1");
+    assertEquals(
+        admin.get("/v1/runs/2").ok().path("neighborsBefore"),
+        admin.get("/v1/runs/" + run).ok().path("neighborsBefore"));
   }
 
   @Test

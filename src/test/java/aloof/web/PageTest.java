@@ -116,7 +116,7 @@ class PageTest {
     browser.screenshot("sign-in");
     browser.type("#token", analyst.token(), Keys.ENTER);
     browser.shows("h1", "No committed list yet");
-    browser.lists("nav a", List.of("List", "Verdicts", "Outcomes", "Runs"));
+    browser.lists("nav a", List.of("List", "Search", "Verdicts", "Outcomes", "Runs"));
     assertTrue(
         admin.as("").get("/").header("Content-Security-Policy").contains("default-src 'none'"));
   }

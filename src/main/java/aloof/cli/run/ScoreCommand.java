@@ -48,6 +48,12 @@ final class ScoreCommand implements Callable<Integer> {
   int neighbors = Limits.USUAL_NEIGHBORS;
 
   @Option(
+      names = "--neighbors-before",
+      paramLabel = "TIME",
+      description = "Only records with an earlier event time are neighbors.")
+  @Nullable String neighborsBefore;
+
+  @Option(
       names = "--deadline",
       paramLabel = "TIME",
       converter = Span.class,
@@ -75,7 +81,12 @@ final class ScoreCommand implements Callable<Integer> {
               .id();
       RunRecord run =
           new ScoreClient(folder.bank(bank), folder.followGateways(bank), folder.scheduler())
-              .scores(List.of(found), snapshot == null ? 0 : snapshot, neighbors, deadline);
+              .scores(
+                  List.of(found),
+                  snapshot == null ? 0 : snapshot,
+                  neighbors,
+                  neighborsBefore,
+                  deadline);
       if (run.getStatus() != RunRecord.Status.SCORED) {
         return RunPrinter.print(new RunResult(run, List.of(), false), json);
       }
@@ -87,12 +98,13 @@ final class ScoreCommand implements Callable<Integer> {
 
   private static String describe(RunJson.SingleScore score) {
     return Text.format(
-        "Record %s of %s scores %s with %d neighbors, among the %,d records of snapshot %d.%n"
+        "Record %s of %s scores %s with %d neighbors%s, among the %,d records of snapshot %d.%n"
             + "Its values left the bank in run %s, which took %.2f s.",
         Text.printable(score.id()),
         score.bank(),
         score.score(),
         score.neighbors(),
+        score.neighborsBefore() == null ? "" : " from before " + score.neighborsBefore(),
         score.records(),
         score.snapshot(),
         score.run(),

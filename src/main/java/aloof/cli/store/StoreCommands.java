@@ -33,6 +33,8 @@ public final class StoreCommands {
           Undo.class,
           RecordCommands.Counts.class,
           RecordCommands.Fetch.class,
+          SearchCommands.Find.class,
+          SearchCommands.Neighbors.class,
           PseudonymsCommand.class,
           Expire.class,
           Compact.class,

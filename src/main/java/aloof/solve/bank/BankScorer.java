@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,11 @@ public final class BankScorer {
             : Optional.empty();
     return limit.isPresent()
         ? hopeless("has reached " + limit.get())
-        : BankReply.newBuilder().setSurvey(SurveyReply.newBuilder().setRecords(run.view.records()));
+        : BankReply.newBuilder()
+            .setSurvey(
+                SurveyReply.newBuilder()
+                    .setRecords(run.view.records())
+                    .setNeighborhood(run.view.shards().neighborhood()));
   }
 
   /** The records go in the order of the disclosure log, which is then that of the scores. */
@@ -118,10 +123,20 @@ public final class BankScorer {
         tokens.logged().stream().map(one -> Objects.requireNonNull(found.get(one))).toList();
     List<double[]> points = Lists.transform(records, Bounded::point);
     List<double[]> home = search(run, points, _ -> Double.POSITIVE_INFINITY);
+    Predicate<RecordId> findsItself =
+        run.view.neighborsAmong(Lists.transform(records, Bounded::id));
+    List<double[]> others =
+        IntStream.range(0, home.size())
+            .mapToObj(
+                r ->
+                    findsItself.test(records.get(r).id())
+                        ? Squares.withoutSelf(home.get(r))
+                        : Squares.within(home.get(r), Double.POSITIVE_INFINITY, run.view.k()))
+            .toList();
     var reply =
         DiscloseReply.newBuilder()
             .addAllSealed(key.close(points))
-            .setNeighbors(Codec.distances(Lists.transform(home, Squares::withoutSelf), true));
+            .setNeighbors(Codec.distances(others, true));
     for (Bounded record : records) {
       reply
           .addTokens(tokens.of(record.id()))

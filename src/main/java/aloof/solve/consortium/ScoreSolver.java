@@ -1,5 +1,6 @@
 package aloof.solve.consortium;
 
+import aloof.model.Neighborhood;
 import aloof.model.Refusal;
 import aloof.model.Score;
 import aloof.model.Squares;
@@ -91,6 +92,8 @@ public final class ScoreSolver {
     }
     long records = replies.stream().mapToLong(reply -> reply.getSurvey().getRecords()).sum();
     Score.requireNeighbors(records, question.getNeighbors());
+    long older = replies.stream().mapToLong(reply -> reply.getSurvey().getNeighborhood()).sum();
+    Neighborhood.of(question).require(older, question.getNeighbors());
     keeper.report(progress.setRecords(records).setRound(1).build());
   }
 

@@ -36,10 +36,12 @@ import aloof.proto.ProofReply;
 import aloof.proto.ProofRequest;
 import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
+import aloof.proto.RecordHits;
 import aloof.proto.RecordQueries;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReplies;
 import aloof.proto.RecordReply;
+import aloof.proto.RecordSearch;
 import aloof.proto.RoomReply;
 import aloof.proto.RoomRequest;
 import aloof.proto.ShardReply;
@@ -207,6 +209,13 @@ public final class BankCalls {
           RecordQueries.getDefaultInstance(),
           RecordReplies.getDefaultInstance(),
           andBackup(STAFF));
+  public static final Method<RecordSearch, RecordHits> SEARCH =
+      method(
+              "Search",
+              RecordSearch.getDefaultInstance(),
+              RecordHits.getDefaultInstance(),
+              Set.of(Role.GATEWAY))
+          .atOnce(2);
   public static final Method<CompactRequest, BankVoid> COMPACT =
       method("Compact", CompactRequest.getDefaultInstance(), VOID, ALL);
   public static final Method<BankVoid, NodeReport> SCRUB =

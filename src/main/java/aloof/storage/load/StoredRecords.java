@@ -14,9 +14,11 @@ import aloof.proto.DaysQuery;
 import aloof.proto.FoundRecord;
 import aloof.proto.MisfitQuery;
 import aloof.proto.Misfits;
+import aloof.proto.RecordHits;
 import aloof.proto.RecordQueries;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReply;
+import aloof.proto.RecordSearch;
 import aloof.proto.SizesQuery;
 import aloof.proto.SizesReply;
 import aloof.rpc.Method;
@@ -232,6 +234,30 @@ public final class StoredRecords {
     var sizes = new ValueSizes();
     parts.forEach(sizes::add);
     return Optional.of(sizes).filter(_ -> parts.stream().noneMatch(SizesReply::getOutdated));
+  }
+
+  /** The search needs only its kind and its limit. */
+  public Hits search(RecordSearch search) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      CatalogUpdate state = state();
+      var query =
+          search.toBuilder()
+              .setHistory(state.getHead().getHistory())
+              .setPosition(position(state))
+              .build();
+      List<RecordHits> parts =
+          ask(
+              state,
+              all(state),
+              BankCalls.SEARCH,
+              (partitions, _) -> query.toBuilder().addAllPartitions(partitions).build());
+      if (parts.stream().noneMatch(RecordHits::getOutdated)) {
+        Hits hits = new Hits(search.getLimit());
+        parts.forEach(hits::add);
+        return hits;
+      }
+    }
+    throw changing();
   }
 
   private static List<Integer> all(CatalogUpdate state) {

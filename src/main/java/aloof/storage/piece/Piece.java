@@ -12,6 +12,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -373,6 +374,11 @@ public final class Piece implements Rows {
   /** Of a row that is not erased, as {@link aloof.model.Attributes} encodes them. */
   public byte[] attributes(int row) {
     return attributes.read(Objects.checkIndex(row, count()));
+  }
+
+  /** The rows that are not erased, and whose attribute at this place has one of the values. */
+  public BitSet having(int place, List<byte[]> values) {
+    return attributes.having(place, values, erased());
   }
 
   PieceAttributes attributes() {

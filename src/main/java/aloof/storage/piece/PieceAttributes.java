@@ -88,6 +88,36 @@ final class PieceAttributes {
   }
 
   void verify(BitSet erased) {
+    scan(erased, true, (_, _, _, _) -> {});
+  }
+
+  /** The rows, dead or not, whose attribute at this place has one of the values. */
+  BitSet having(int place, List<byte[]> values, BitSet erased) {
+    BitSet found = new BitSet();
+    if (present()) {
+      file.expect(endsAt, (long) entriesAt - endsAt + entryBytes);
+      scan(
+          erased,
+          false,
+          (row, chunk, from, to) -> {
+            if (Attributes.has(chunk, from, to, place, values)) {
+              found.set(row);
+            }
+          });
+    }
+    return found;
+  }
+
+  private interface Visitor {
+    void visit(int row, byte[] chunk, int from, int to);
+  }
+
+  /**
+   * Shows each row that is not erased, once it is verified.
+   *
+   * @param strict whether the erased ones must be blank already
+   */
+  private void scan(BitSet erased, boolean strict, Visitor visitor) {
     int[] ends = new int[rows];
     file.readInts(endsAt, ends.length, ends);
     for (int row = 0, start = 0; row < ends.length; ) {
@@ -102,8 +132,10 @@ final class PieceAttributes {
         int length = ends[row] - start;
         if (!erased.get(row)) {
           verify(chunk, start - first, length, row);
-        } else if (!Arrays.equals(
-            chunk, start - first, ends[row] - first, new byte[length], 0, length)) {
+          visitor.visit(row, chunk, start - first, ends[row] - first - CHECK_BYTES);
+        } else if (strict
+            && !Arrays.equals(
+                chunk, start - first, ends[row] - first, new byte[length], 0, length)) {
           throw file.damage("an erased row is not blank");
         }
       }

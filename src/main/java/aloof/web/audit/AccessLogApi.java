@@ -22,31 +22,34 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Who viewed or exported a list, for the bank's auditors. */
+/** Who viewed or exported a list or searched the records, for the bank's auditors. */
 public record AccessLogApi(WebState state) {
   private static final int EXPORT_ROWS = 50_000;
   private static final Parameter WHO =
       Parameter.optional("who", "string", "Part of a name, or a token's id, or a subject.");
   private static final Parameter RUN = Parameter.optional("run", "string", "Only this run's list.");
-  private static final Parameter ACTION = Parameter.optional("action", "string", "view or export.");
+  private static final Parameter ACTION =
+      Parameter.optional("action", "string", "view, export or search.");
   private static final Parameter SINCE =
       Parameter.optional("since", "string", "At or after this time, in ISO 8601.");
   private static final Parameter UNTIL = Parameter.optional("until", "string", "Before this time.");
 
   enum Action {
     VIEW,
-    EXPORT
+    EXPORT,
+    SEARCH
   }
 
   record Access(
       Instant at,
       Action action,
-      String run,
+      @JsonPropertyDescription("Absent for a search.") @Nullable String run,
       String name,
       @JsonPropertyDescription("The id of the token or session.") String account,
       @JsonPropertyDescription("The provider's id for the person.") @Nullable String subject,
       @JsonPropertyDescription("Where the request came from.") String address,
-      @JsonPropertyDescription("An export's filters and format.") @Nullable String query) {}
+      @JsonPropertyDescription("An export's filters and format, or what a search asked.")
+          @Nullable String query) {}
 
   record Accesses(List<Access> entries) {}
 
@@ -114,6 +117,9 @@ public record AccessLogApi(WebState state) {
   }
 
   private static Action action(StoredAccess entry) {
+    if (entry.hasSearch()) {
+      return Action.SEARCH;
+    }
     return entry.hasExport() ? Action.EXPORT : Action.VIEW;
   }
 
@@ -121,11 +127,11 @@ public record AccessLogApi(WebState state) {
     return new Access(
         Instant.ofEpochMilli(entry.getMillis()),
         action(entry),
-        Long.toString(entry.getRun()),
+        entry.hasSearch() ? null : Long.toString(entry.getRun()),
         entry.getName(),
         entry.getAccount(),
         Strings.emptyToNull(entry.getSubject()),
         entry.getAddress(),
-        Strings.emptyToNull(entry.getExport()));
+        Strings.emptyToNull(entry.hasSearch() ? entry.getSearch() : entry.getExport()));
   }
 }

@@ -82,14 +82,19 @@ public final class AccessRecorder {
   }
 
   private StoredAccess.Builder entry(Account account, String address, long run) {
-    return StoredAccess.newBuilder()
+    return who(account, address)
         .setKey(scheduler.randomLong())
         .setMillis(scheduler.now().toEpochMilli())
+        .setRun(run);
+  }
+
+  /** The part of an entry that names the reader. */
+  public static StoredAccess.Builder who(Account account, String address) {
+    return StoredAccess.newBuilder()
         .setAccount(account.id())
         .setName(account.name())
         .setSubject(Strings.nullToEmpty(account.subject()))
-        .setAddress(address)
-        .setRun(run);
+        .setAddress(address);
   }
 
   private void keepMoving() {

@@ -1,6 +1,7 @@
 package aloof.web.review;
 
 import aloof.proto.StoredVerdict;
+import aloof.web.http.Csv.Column;
 import aloof.web.http.Json;
 import aloof.web.state.Verdicts;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
@@ -8,6 +9,9 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Strings;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A verdict as the API shows it. */
@@ -54,5 +58,21 @@ record AnalystVerdict(
         Instant.ofEpochMilli(stored.getMillis()),
         Verdicts.revision(stored),
         stored.getEarlier());
+  }
+
+  /** An export's columns for its rows' verdicts. */
+  static <T> List<Column<T>> columns(Function<T, @Nullable AnalystVerdict> of) {
+    return List.of(
+        column("verdict", of, AnalystVerdict::verdict),
+        column("note", of, AnalystVerdict::note),
+        column("verdict_by", of, AnalystVerdict::by),
+        column("verdict_at", of, AnalystVerdict::at));
+  }
+
+  private static <T> Column<T> column(
+      String name,
+      Function<T, @Nullable AnalystVerdict> of,
+      Function<AnalystVerdict, Object> field) {
+    return new Column<T>(name, row -> Optional.ofNullable(of.apply(row)).map(field).orElse(null));
   }
 }

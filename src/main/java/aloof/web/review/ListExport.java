@@ -23,6 +23,7 @@ final class ListExport {
 
   static Reply of(Call call, Review review, String nameEnd) {
     List<Column<Row>> columns = new ArrayList<>(Row.COLUMNS);
+    columns.addAll(AnalystVerdict.columns(Row::verdict));
     addAbsent(columns, "absent_banks", review.run());
     addAbsent(columns, "previous_absent_banks", review.previous());
     addProvisional(columns, "list", review.run());
@@ -43,17 +44,17 @@ final class ListExport {
   }
 
   /** The prefix is only for a name that is taken, such as that of a feature called score. */
-  private static void addNamed(
-      List<Column<Row>> columns,
+  static <T> void addNamed(
+      List<Column<T>> columns,
       String prefix,
       String name,
-      Function<Row, @Nullable Map<String, ?>> cells) {
+      Function<T, @Nullable Map<String, ?>> cells) {
     List<String> taken = Lists.transform(columns, column -> Ascii.toLowerCase(column.name()));
     String title = name;
     while (taken.contains(Ascii.toLowerCase(title))) {
       title = prefix + title;
     }
-    columns.add(new Column<Row>(title, row -> cell(cells.apply(row), name)));
+    columns.add(new Column<T>(title, row -> cell(cells.apply(row), name)));
   }
 
   private static @Nullable Object cell(@Nullable Map<String, ?> cells, String name) {

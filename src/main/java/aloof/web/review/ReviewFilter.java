@@ -1,5 +1,6 @@
 package aloof.web.review;
 
+import aloof.model.Attributes;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -14,7 +15,6 @@ import aloof.web.review.Reviews.Compared;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,6 @@ record ReviewFilter(
           "verdict", "string", "Only own records marked fraud, benign or bad-data, or with none.");
 
   private static final String NONE = "none";
-  private static final Pattern WHOLE_FLOAT = Pattern.compile("^(0|-?[1-9]\\d*)[.,]0$");
   private static final List<String> VERDICTS =
       Stream.concat(Stream.of(NONE), Stream.of(AnalystVerdict.Kind.values()).map(Json::word))
           .toList();
@@ -62,12 +61,9 @@ record ReviewFilter(
           .map(value -> new Match(attributeIn(call, ATTRIBUTE, reviews.schema(list)), value));
     }
 
-    /**
-     * The same for all values of one case. pandas writes the code 5411 as 5411.0 on a day when its
-     * column has a gap. That is stored as it is, since it may be a true text too.
-     */
+    /** The same for all values of one case. */
     static String caseOf(String value) {
-      return WHOLE_FLOAT.matcher(value).replaceFirst("$1");
+      return Attributes.spellings(value).getFirst();
     }
 
     boolean holds(@Nullable Details details) {

@@ -14,8 +14,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +67,10 @@ record Row(
           new Column<>("change", row -> row.change == null ? null : Json.word(row.change)),
           new Column<>("previous_rank", Row::previousRank),
           new Column<>("own_bank_score", Row::ownBankScore),
-          new Column<>("driving_features", Row::driverNames),
-          ofVerdict("verdict", AnalystVerdict::verdict),
-          ofVerdict("note", AnalystVerdict::note),
-          ofVerdict("verdict_by", AnalystVerdict::by),
-          ofVerdict("verdict_at", AnalystVerdict::at));
+          new Column<>("driving_features", Row::driverNames));
 
   private static final int DRIVERS = 3;
   private static final double LEAST_DRIVING_SHARE = 0.05;
-
-  private static Column<Row> ofVerdict(String name, Function<AnalystVerdict, Object> field) {
-    return new Column<>(name, row -> Optional.ofNullable(row.verdict).map(field).orElse(null));
-  }
 
   Row withValues(List<String> names, @Nullable ImmutableDoubleArray stored) {
     if (stored == null) {

@@ -29,15 +29,20 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
   /** Short enough for the answer to come before the page gives up on the gateway. */
   private static final Duration DEADLINE = Duration.ofSeconds(30);
 
+  private static final String OLDER =
+      "Only records with an event time before this are neighbors. ISO 8601.";
+
   record ScoreQuestion(
       @JsonPropertyDescription("One of this bank's record ids.") String id,
       @JsonPropertyDescription("By default a new one is cut.") @Nullable Long snapshot,
-      @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors) {}
+      @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors,
+      @JsonPropertyDescription(OLDER) @Nullable String neighborsBefore) {}
 
   record BatchQuestion(
       @JsonPropertyDescription("Up to 1,000 of this bank's record ids.") List<String> ids,
       @JsonPropertyDescription("By default a new one is cut.") @Nullable Long snapshot,
-      @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors) {}
+      @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors,
+      @JsonPropertyDescription(OLDER) @Nullable String neighborsBefore) {}
 
   record IdScore(
       String id,
@@ -71,7 +76,9 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
             .find(asked.id())
             .orElseThrow(() -> Problem.notFound("This bank holds no record with that id."))
             .id();
-    return RunJson.score(BatchScorer.requireScored(run(List.of(id), snapshot, neighbors)), id);
+    return RunJson.score(
+        BatchScorer.requireScored(run(List.of(id), snapshot, neighbors, asked.neighborsBefore())),
+        id);
   }
 
   private BatchScores batch(Call call) {
@@ -88,7 +95,7 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
                     bank.records(at).findAll(asked.ids()).stream()
                         .map(StoredRecords.Found::id)
                         .toList(),
-                (ids, at) -> run(ids, at, neighbors))
+                (ids, at) -> run(ids, at, neighbors, asked.neighborsBefore()))
             .score(snapshot(asked.snapshot()));
     Schema schema = gateway.schema();
     Map<RecordId, Double> scores = new HashMap<>();
@@ -102,8 +109,9 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
     return asked == null ? OptionalLong.empty() : OptionalLong.of(asked);
   }
 
-  private RunRecord run(List<String> ids, OptionalLong snapshot, int neighbors) {
-    RunRecord run = gateway.scores().scores(ids, snapshot.orElse(0), neighbors, DEADLINE);
+  private RunRecord run(
+      List<String> ids, OptionalLong snapshot, int neighbors, @Nullable String before) {
+    RunRecord run = gateway.scores().scores(ids, snapshot.orElse(0), neighbors, before, DEADLINE);
     runs.awaitCopy(run.getRevision());
     return run;
   }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -167,6 +168,34 @@ class ListsTest {
       assertRight(run);
       cluster.run("audit", "--run", run.path("run").asString()).ok();
     }
+    // Some of them are neighbors themselves, and some are not.
+    for (JsonNode row : lists.at("/all/outliers")) {
+      var asked =
+          Map.of(
+              "id",
+              row.path("id").asString(),
+              "snapshot",
+              lists.at("/all/snapshot").asLong(),
+              "neighborsBefore",
+              "2026-03-05");
+      JsonNode scored =
+          Http.admin(cluster, row.path("bank").asString()).send("POST", "/v1/scores", asked).ok();
+      assertEquals(row.path("score"), scored.path("score"));
+    }
+    JsonNode first = lists.at("/day/outliers/0");
+    Function<String, Result> score =
+        before ->
+            cluster.run(
+                "score",
+                "--bank",
+                first.path("bank").asString(),
+                "--id",
+                first.path("id").asString(),
+                "--neighbors-before",
+                before,
+                "--json");
+    assertEquals(first.path("score"), score.apply("2026-03-03").ok().json().path("score"));
+    assertTrue(score.apply("2026-03-01").exits(2).err().contains("holds 0 records"));
     assertTrue(
         cluster
             .run("run", "--neighbors-before", "2026-03-01")

@@ -128,7 +128,7 @@ class SignInPageTest {
     browser.shows("#who", "Ana Lind (ana)");
     browser.shows("#outcomes");
     assertEquals(admin.origin() + "/#outcomes", browser.driver.getCurrentUrl());
-    browser.lists("nav a", List.of("List", "Verdicts", "Outcomes", "Runs"));
+    browser.lists("nav a", List.of("List", "Search", "Verdicts", "Outcomes", "Runs"));
     browser.click("nav a", "List");
     browser.click("#export-csv");
     browser.downloaded("aloof-run-1.csv");

@@ -1,0 +1,117 @@
+package aloof.storage.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import aloof.chore.Night;
+import aloof.chore.Stage;
+import aloof.model.LiveRows;
+import aloof.model.RecordId;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.model.TimeWindows;
+import aloof.proto.RecordHits;
+import aloof.proto.RecordSearch;
+import aloof.rpc.Endpoint;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.load.Hits;
+import aloof.storage.replica.SchemaFit.Stored;
+import aloof.task.Scheduler;
+import com.google.common.primitives.Doubles;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A node's side of an analyst's search. It reads the pieces on one core and keeps no index, so a
+ * load costs no more for it, and an erased record leaves nothing behind.
+ */
+public record RecordScanner(NodeHoldings holdings, Night night, Scheduler scheduler) {
+  /** While a night computes, a search rests so many times as long as it works. */
+  private static final int REST = 3;
+
+  public void serve(Endpoint endpoint) {
+    endpoint.serve(
+        BankCalls.SEARCH,
+        (_, search) ->
+            holdings
+                .readRecent(search.getHistory(), search.getPosition(), search.getPartitionsList())
+                .map(pieces -> search(search, pieces))
+                .orElseGet(() -> RecordHits.newBuilder().setOutdated(true).build()));
+  }
+
+  private RecordHits search(RecordSearch search, List<Stored> pieces) {
+    Hits hits = new Hits(search.getLimit());
+    if (search.hasSharing()) {
+      // The newest first, so that few ids of a busy merchant are read.
+      yielding(pieces.reversed(), piece -> match(search.getSharing(), piece, hits));
+    } else {
+      Schema schema = Schema.from(search.getNearest().getSchema());
+      yielding(
+          new SchemaFit(schema).view(pieces),
+          piece -> measure(search.getNearest(), schema.scales(), piece, hits));
+    }
+    return hits.toMessage();
+  }
+
+  private <T> void yielding(List<T> pieces, Consumer<T> step) {
+    for (T piece : pieces) {
+      long start = scheduler.nanos();
+      step.accept(piece);
+      Stage stage = night.stage();
+      if (stage == Stage.SOLVING || stage == Stage.LOADING) {
+        scheduler.sleep(Duration.ofNanos(REST * (scheduler.nanos() - start)));
+      }
+    }
+  }
+
+  private static void match(RecordSearch.Sharing wanted, Stored stored, Hits hits) {
+    int place = stored.columns().getAttributesList().indexOf(wanted.getAttribute());
+    BitSet inWindow =
+        wanted.hasWindow()
+            ? TimeWindows.rows(wanted.getWindow(), stored.piece())
+            : stored.piece().present();
+    if (place < 0 || inWindow.isEmpty()) {
+      return;
+    }
+    List<byte[]> values =
+        wanted.getValuesList().stream().map(value -> value.getBytes(UTF_8)).toList();
+    BitSet rows = stored.piece().having(place, values);
+    rows.and(inWindow);
+    rows.andNot(stored.live().dead());
+    hits.count(rows.cardinality());
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      long time = stored.piece().time(row);
+      double key = time == Rows.NO_TIME ? Double.POSITIVE_INFINITY : -time;
+      if (key <= hits.worst()) {
+        hits.offer(stored.piece().id(row), key);
+      }
+    }
+  }
+
+  private static void measure(
+      RecordSearch.Nearest wanted, double[] scales, LiveRows piece, Hits hits) {
+    Rows rows = piece.rows();
+    double[] point = Doubles.toArray(wanted.getPointList());
+    double[] values = new double[Rows.CHUNK * point.length];
+    int self = rows.find(new RecordId(wanted.getId()));
+    for (int from = 0; from < rows.count(); from += Rows.CHUNK) {
+      int count = Math.min(Rows.CHUNK, rows.count() - from);
+      rows.read(from, count, values);
+      // The root of a sum above this rounds to more than the worst distance, and sums only grow.
+      double beyond = Math.nextUp(Math.nextUp(hits.worst()) * Math.nextUp(hits.worst()));
+      for (int row = from; row < from + count; row++) {
+        double square = 0;
+        for (int f = 0, at = (row - from) * point.length;
+            f < point.length && square <= beyond;
+            f++) {
+          double gap = values[at + f] / scales[f] - point[f];
+          square += gap * gap;
+        }
+        if (square <= beyond && row != self && !piece.dead().get(row)) {
+          hits.offer(rows.id(row), Math.sqrt(square));
+        }
+      }
+    }
+  }
+}
