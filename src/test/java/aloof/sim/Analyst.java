@@ -189,9 +189,7 @@ final class Analyst {
     return question.build();
   }
 
-  /**
-   * It may follow any earlier snapshot, also a retired one, which is added to the set.
-   */
+  /** It may follow any earlier snapshot, also a retired one, which is added to the set. */
   private Question perhapsLate(long snapshot, Set<Long> afters) {
     var question = question(snapshot).toBuilder();
     List<Long> earlier =
