@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import aloof.index.build.Transformer;
 import aloof.index.store.IndexStore;
+import aloof.index.store.Memory;
 import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.LiveRows;
@@ -125,6 +126,9 @@ final class MemoryConsortium implements Banks {
   /** Those that count as up, and whose replies never come. */
   final Set<String> paused = ConcurrentHashMap.newKeySet();
 
+  /** Of each machine. */
+  volatile long memoryBytes = Long.MAX_VALUE;
+
   Supplier<Planner> planners = MeasuredPlanner::new;
 
   /** May change each request to a node. */
@@ -217,7 +221,7 @@ final class MemoryConsortium implements Banks {
             new NodeSolver.Parts(
                 Integer.toString(n),
                 (_, partitions, asked) -> transformed(bank.get(partitions.getFirst()), asked),
-                IndexStore.inMemory(scheduler),
+                new IndexStore(null, memory(), scheduler),
                 new ProofStore("", null, proofHolders, scheduler),
                 machines,
                 () -> planners.get());
@@ -236,6 +240,15 @@ final class MemoryConsortium implements Banks {
                   name, _ -> this.schema, machines, log, lists, notaries.apply(name), scheduler));
       gateways.add(starters.getLast().get());
     }
+  }
+
+  private Memory memory() {
+    return new Memory() {
+      @Override
+      protected long total() {
+        return memoryBytes;
+      }
+    };
   }
 
   BankSolver gateway(String bank) {

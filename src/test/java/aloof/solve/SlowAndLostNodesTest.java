@@ -134,6 +134,20 @@ class SlowAndLostNodesTest {
   }
 
   @Test
+  void anIndexThatLacksRoomIsNotOpenedForANodeThatIsOnlySlow() {
+    night(
+        night -> {
+          night.withSecondIndex().consortium.memoryBytes = 1;
+          night.slowdown = 3;
+          var _ = night.run();
+          var _ = night.run();
+          var _ = night.run();
+          assertTrue(night.saw(ShardRequest::hasPrepare));
+          assertFalse(night.sharedAnExactSearch());
+        });
+  }
+
+  @Test
   void aPausedNodeCostsSecondsAndNoSecondCheckOfTheProofs() {
     night(
         night -> {
