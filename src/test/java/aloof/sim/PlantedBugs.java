@@ -296,8 +296,8 @@ List<Piece> pieces = open(view, refs);
               "a relay that counts before it is answered",
               new Edit(
                   "storage/replica/PieceService.java",
-                  "reply.addRelayed(answer.getOutcome())",
-                  "reply.addRelayed(PutOutcome.PUT_STORED)"),
+                  ".addRelayed(answer.getOutcome())",
+                  ".addRelayed(PutOutcome.PUT_STORED)"),
               new Edit("storage/load/LoadReview.java", "leastCopies() > 1", "leastCopies() > 2")),
           new Variant(
               "an undo that a load has overtaken",
