@@ -625,7 +625,7 @@ final class MemoryConsortium implements Banks {
   private Outcome inWaves(Question question, RunKeeper keeper) {
     while (true) {
       try {
-        return new Hub(question, this, keeper, earlierLists, scheduler).solve();
+        return new Hub(question, this, keeper, new Hub.Earlier(earlierLists, 0), scheduler).solve();
       } catch (HubLost | Unavailable _) {
         // The next one starts from nothing.
       }

@@ -192,7 +192,7 @@ final class Gate {
             this::isNew,
             Math.max(1, room.fresh() / SHARES));
     if (wave.getYields()) {
-      List<Contender> within = prefix(chosen, this::takesRoom, spare(room));
+      List<Contender> within = prefix(chosen, this::takesRoom, spare(room, wave));
       withheld = within.size() < chosen.size() ? chosen.get(within.size()).bound : -1;
       chosen = within;
     }
@@ -209,8 +209,8 @@ final class Gate {
   }
 
   /** What a list may take while an earlier one of its group is running. */
-  private static long spare(DisclosureLog.Room room) {
-    return room.again() - room.most() / 2;
+  private static long spare(DisclosureLog.Room room, Wave wave) {
+    return room.again() - Math.max(room.most() / 2, wave.getEarlierPlaces());
   }
 
   private int record(List<Contender> records) {
@@ -244,7 +244,7 @@ final class Gate {
             .filter(
                 one -> wave.getCare() != Wave.Care.CONFINED || sentEarlier(wave).contains(one.id()))
             .filter(one -> equal.add(CandidateLog.print(one.point()), 1) < equals),
-        Math.max(0, wave.getYields() ? spare(room()) : room().most() / 2));
+        Math.max(0, wave.getYields() ? spare(room(), wave) : room().most() / 2));
   }
 
   /**

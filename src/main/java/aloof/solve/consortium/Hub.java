@@ -74,7 +74,7 @@ public final class Hub {
 
   private final Question question;
   private final RunKeeper keeper;
-  private final CompletableFuture<?> earlierLists;
+  private final Earlier earlier;
   private final RunScheduler scheduler;
   private final Calls calls;
   private final Standings standings;
@@ -95,16 +95,14 @@ public final class Hub {
   /** How many shared proofs held as the run began. */
   private long proofs;
 
-  /** {@code earlierLists} ends with the lists of its group that come first at a bank's limits. */
+  /** The lists of a run's group that come first at a bank's limits: their end, and their places. */
+  public record Earlier(CompletableFuture<?> ended, int places) {}
+
   public Hub(
-      Question question,
-      Banks sites,
-      RunKeeper keeper,
-      CompletableFuture<?> earlierLists,
-      Scheduler scheduler) {
+      Question question, Banks sites, RunKeeper keeper, Earlier earlier, Scheduler scheduler) {
     this.question = question;
     this.keeper = keeper;
-    this.earlierLists = earlierLists;
+    this.earlier = earlier;
     this.scheduler = new RunScheduler(scheduler);
     calls = new Calls(question, sites, keeper.clock(), this.scheduler);
     standings = new Standings(question.getTop(), calls.names, this::identify);
@@ -236,7 +234,8 @@ public final class Hub {
         Wave.newBuilder()
             .setSenders(senders())
             .setRecords(progress.getRecords())
-            .setYields(!earlierLists.isDone());
+            .setYields(!earlier.ended.isDone())
+            .setEarlierPlaces(earlier.places);
     return sizer.guide(thrift.guide(wave), standings);
   }
 
@@ -274,7 +273,7 @@ public final class Hub {
   private Optional<Outcome> atLimit(Wave.Builder wave, List<WaveReport> reports, boolean stuck) {
     if (stuck && wave.getYields() && reports.stream().anyMatch(WaveReport::hasWithheld)) {
       keeper.clock().enter(Phase.TURN);
-      await(earlierLists);
+      await(earlier.ended);
       return Optional.empty();
     }
     return thrift

@@ -53,23 +53,26 @@ public final class RunGroup {
   /** Each member's outcome, in their order. One's refusal or failure is its own. */
   public List<CompletableFuture<Outcome>> start() {
     var outcomes = new IdentityHashMap<Member, CompletableFuture<Outcome>>();
-    CompletableFuture<?> before = CompletableFuture.completedFuture(null);
+    var before = new Hub.Earlier(CompletableFuture.completedFuture(null), 0);
     for (Member member :
         members.stream().sorted(Comparator.comparing(Member::question, TURNS)).toList()) {
-      CompletableFuture<?> turn = before;
+      Hub.Earlier turn = before;
       CompletableFuture<Outcome> outcome =
           scheduler.fork("solve run " + member.question.getRun(), () -> solve(member, turn));
       outcomes.put(member, outcome);
-      before = CompletableFuture.allOf(turn, outcome);
+      before =
+          new Hub.Earlier(
+              CompletableFuture.allOf(turn.ended(), outcome),
+              turn.places() + member.question.getTop() + member.question.getPerBank());
     }
     return members.stream().map(outcomes::get).toList();
   }
 
-  private Outcome solve(Member member, CompletableFuture<?> turn) {
+  private Outcome solve(Member member, Hub.Earlier turn) {
     boolean sideBySide = IN_WAVES && member.question.getMethod() == Question.Method.LADDER;
     while (!member.keeper.stopped()) {
-      if (!sideBySide && !turn.isDone()) {
-        scheduler.await(turn, RETRY);
+      if (!sideBySide && !turn.ended().isDone()) {
+        scheduler.await(turn.ended(), RETRY);
         continue;
       }
       try {
