@@ -73,10 +73,12 @@ final class ProbeJudge {
     double far = Math.max(fringe.farthest(), cells.farthest());
     double own = fringe.worth(far);
     double other = cells.worth(far);
+    // Each trial weighs the same, or one that finds a tight group would hide many that miss all.
+    double best = Math.max(Double.MIN_NORMAL, Math.max(own, other));
     synchronized (this) {
       tried[kind]++;
-      inFringe[kind] = MEMORY * inFringe[kind] + own;
-      inCells[kind] = MEMORY * inCells[kind] + other;
+      inFringe[kind] = MEMORY * inFringe[kind] + own / best;
+      inCells[kind] = MEMORY * inCells[kind] + other / best;
     }
     return own > other ? fringe : cells;
   }

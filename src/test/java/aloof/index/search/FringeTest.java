@@ -88,10 +88,14 @@ public class FringeTest {
     Fringe fringe = Objects.requireNonNull(index.splitter.make(index, SCHEDULER)).fringe;
     assertTrue(fringe.boxes.groups() > 1);
     LiveRows fresh = IndexPropertiesTest.piece(1, 5000, points);
+    // It gets cells of its own, which renumbers the others.
+    LiveRows crowd =
+        IndexPropertiesTest.piece(2, 4000, () -> random.doubles(features, 5, 6).toArray());
     for (LiveRows lasting : List.of(IndexPropertiesTest.thinned(thinned, random), old)) {
-      List<LiveRows> pieces = List.of(lasting, fresh);
+      List<LiveRows> pieces = List.of(lasting, fresh, crowd);
       index = index.moveTo(pieces, SCHEDULER).orElseThrow();
       Split split = Objects.requireNonNull(index.splitter.make(index, SCHEDULER));
+      assertTrue(index.shape.leaves() > first.shape.leaves());
       assertSame(fringe, split.fringe);
       assertEquals(2, split.parts.size());
       check(index, IndexPropertiesTest.live(pieces, scales).values(), points, random);
