@@ -15,15 +15,10 @@ public final class Fringe {
    * What it has of each block of one segment.
    *
    * @param taken a bit for each row that it has
-   * @param left a bit for each other row that was alive, unless it is wild
-   * @param reaches their reach, if any were taken
-   * @param cells the number of the box in {@link #core} that holds them
+   * @param left if there are any, a bit for each other row that was alive
+   * @param reaches and their reach
    */
-  public record Loan(int[] taken, int[] left, float[] reaches, int[] cells) {
-    public Loan(int blocks) {
-      this(new int[blocks], new int[blocks], new float[blocks], new int[blocks]);
-    }
-  }
+  public record Loan(int[] taken, int[] left, float[] reaches) {}
 
   /** Rows farther than this from their center belong in it. */
   public final float radius;
@@ -34,19 +29,15 @@ public final class Fringe {
   public final Grid grid;
   public final Boxes boxes;
 
-  /** Around the rows that it has left in those segments. */
-  public final CellBoxes core;
-
   /** By each segment's sizes: see {@link Revision#base}. */
   private final IdentityHashMap<int[], Loan> loans = new IdentityHashMap<>();
 
   public Fringe(
-      float radius, float error, Grid grid, Boxes boxes, CellBoxes core, List<Map.Entry<Segment, Loan>> loans) {
+      float radius, float error, Grid grid, Boxes boxes, List<Map.Entry<Segment, Loan>> loans) {
     this.radius = radius;
     this.error = error;
     this.grid = grid;
     this.boxes = boxes;
-    this.core = core;
     loans.forEach(loan -> this.loans.put(loan.getKey().sizes(), loan.getValue()));
   }
 

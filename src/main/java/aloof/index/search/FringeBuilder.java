@@ -1,7 +1,6 @@
 package aloof.index.search;
 
 import aloof.index.build.Boxes;
-import aloof.index.build.CellBoxes;
 import aloof.index.build.Fringe;
 import aloof.index.build.Grid;
 import aloof.index.build.Margins;
@@ -51,25 +50,23 @@ final class FringeBuilder {
     Grid grid = grid(some, radius);
     float error = Margins.up(coarsest(some) + 2 * Outskirts.ROUNDING * radius);
     Boxes boxes = new Boxes(index.shape, grid, Slots.of(index, slots, radius, error), scheduler);
-    int[] left = new int[index.cells.first(index.shape.wildCell())];
-    Arrays.setAll(left, b -> index.cells.isFresh(b) ? 0 : index.cells.live(b) & ~outskirts.taken[b]);
-    CellBoxes core = new CoreSurvey(index, grid, radius, error).run(left, scheduler);
-    return Optional.of(new Fringe(radius, error, grid, boxes, core, loans(index, outskirts, left)));
+    return Optional.of(new Fringe(radius, error, grid, boxes, loans(index, outskirts)));
   }
 
-  private static List<Map.Entry<Segment, Fringe.Loan>> loans(
-      Index index, Outskirts outskirts, int[] left) {
+  private static List<Map.Entry<Segment, Fringe.Loan>> loans(Index index, Outskirts outskirts) {
     Cells cells = index.cells;
     List<Segment> segments = index.base().segments();
     Fringe.Loan[] loans = new Fringe.Loan[segments.size()];
-    for (int b = 0; b < left.length; b++) {
-      if (!cells.isFresh(b)) {
+    for (int b = 0; b < cells.blockCount(); b++) {
+      if (outskirts.taken[b] != 0) {
         int s = cells.segmentOf(b);
-        loans[s] = loans[s] == null ? new Fringe.Loan(segments.get(s).blockCount()) : loans[s];
+        if (loans[s] == null) {
+          int blocks = segments.get(s).blockCount();
+          loans[s] = new Fringe.Loan(new int[blocks], new int[blocks], new float[blocks]);
+        }
         loans[s].taken()[cells.number(b)] = outskirts.taken[b];
-        loans[s].left()[cells.number(b)] = left[b];
+        loans[s].left()[cells.number(b)] = cells.live(b) & ~outskirts.taken[b];
         loans[s].reaches()[cells.number(b)] = outskirts.reaches[b];
-        loans[s].cells()[cells.number(b)] = cells.cellOf(b);
       }
     }
     return IntStream.range(0, loans.length)

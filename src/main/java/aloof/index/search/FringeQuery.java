@@ -40,7 +40,7 @@ final class FringeQuery {
 
   /** About the heap that one takes. */
   static long bytes(int stride) {
-    return (Tables.BINS + 16L) * (stride + Tables.STAGE) + Long.BYTES * Tables.ROWS + 256;
+    return (Tables.BINS + 16L) * (stride + Tables.STAGE) + 256;
   }
 
   /** Takes the query with this number. It then needs a scale. */

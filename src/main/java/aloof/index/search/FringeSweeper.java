@@ -13,9 +13,6 @@ import java.util.List;
  * few groups stay in the cache while all queries that reach them pass. For one thread.
  */
 final class FringeSweeper {
-  /** The cells that one head of heads covers. */
-  static final int SPAN = ROWS * ROWS;
-
   private static final int GROUPS = 4;
 
   /** Later stages rule out few tiles that the rows' first stage wouldn't. */
@@ -86,28 +83,6 @@ final class FringeSweeper {
         for (long bits = reached[i] & some; bits != 0; bits &= bits - 1) {
           scan(i, part, first + Long.numberOfTrailingZeros(bits));
         }
-      }
-    }
-  }
-
-  /**
-   * Finds the core's cells whose boxes its queries reach, in one span.
-   *
-   * @param reached for each of the span's heads, each query's bits by its number
-   */
-  void reach(int span, long[][] reached) {
-    int first = span * ROWS;
-    long present = FringeScanner.first(split.cellHeads.length - first);
-    for (int i = 0; i < all.size(); i++) {
-      Tables.Query tables = all.get(i).tables;
-      long heads =
-          Tables.ACTIVE.boxes(tables, tables.stages, split.spanHeads[span], 0, present, limits[i]);
-      scanner.work += Work.HEAD * (1L + Long.bitCount(heads));
-      for (; heads != 0; heads &= heads - 1) {
-        int head = Long.numberOfTrailingZeros(heads);
-        reached[head][all.get(i).number] =
-            Tables.ACTIVE.boxes(
-                tables, tables.stages, split.cellHeads[first + head], 0, -1L, limits[i]);
       }
     }
   }

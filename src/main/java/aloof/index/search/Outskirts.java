@@ -3,7 +3,6 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.index.build.Margins;
-import aloof.index.build.Shape;
 import aloof.kernel.BlockLayout;
 import aloof.task.Scheduler;
 import java.util.function.IntPredicate;
@@ -58,8 +57,11 @@ final class Outskirts {
     BlockQueue queue = new BlockQueue(index);
     IntStream.Builder outer = IntStream.builder();
     for (int cell = from; cell < to; cell++) {
+      double length = layout.length(index.shape.centers(), cell);
       for (int b = cells.first(cell); b < cells.end(cell) && cells.reach(b) > radius; b++) {
-        if (chosen.test(b) && isPrecise(index.shape, cell, cells.reach(b), radius)) {
+        if (index.shape.anchors()[cell] == null
+            && Margins.position(length + cells.reach(b)) <= ROUNDING * radius
+            && chosen.test(b)) {
           outer.add(b);
           queue.add(b, 1);
         }
@@ -68,12 +70,6 @@ final class Outskirts {
     for (int number : outer.build().toArray()) {
       take(number, queue.next());
     }
-  }
-
-  /** Whether float32 holds the positions of a cell's rows within this reach. */
-  static boolean isPrecise(Shape shape, int cell, float reach, float radius) {
-    return shape.anchors()[cell] == null
-        && Margins.position(shape.layout().length(shape.centers(), cell) + reach) <= ROUNDING * radius;
   }
 
   private void take(int number, Block block) {

@@ -182,57 +182,39 @@ public final class Search {
     int workers = Math.clamp(index.records() * part.size() / 4_000_000, 1, scheduler.cores());
     ExactNearest[][] nearest = new ExactNearest[workers][part.size()];
     Sweeper[] sweepers = new Sweeper[workers];
-    Arrays.stream(nearest)
-        .forEach(own -> Arrays.setAll(own, q -> new ExactNearest(index, part.get(q), k)));
-    FringeSweeper[] outer =
-        split == null ? new FringeSweeper[0] : sweepFringe(split, queries, nearest[0], workers);
     for (int w = 0; w < workers; w++) {
-      for (int q = 0; q < part.size(); q++) {
+      Arrays.setAll(nearest[w], q -> new ExactNearest(index, part.get(q), k));
+      for (int q = 0; w > 0 && q < part.size(); q++) {
         nearest[w][q].radius = nearest[0][q].radius;
+      }
+      if (w == 0 && split != null) {
+        sweepFringe(split, queries, nearest[0], workers);
       }
       sweepers[w] =
           new Sweeper(split == null ? index : split.core, queries, columns, nearest[w], watcher);
     }
-    for (int first = 0; first < index.shape.leaves(); first += FringeSweeper.SPAN) {
-      sweepSpan(first, sweepers, outer, part.size());
+    int leaves = index.shape.leaves();
+    // A small index has too few cells to deal them out in groups.
+    int group = Math.clamp(leaves / workers / 8, 1, Sweeper.CELLS);
+    for (int from = 0; from < leaves; from += PORTION_CELLS * workers) {
+      AtomicInteger next = new AtomicInteger(from);
+      int to = Math.min(leaves, from + PORTION_CELLS * workers);
+      scheduler.parallel(
+          workers,
+          w -> {
+            for (int cell; (cell = next.getAndAdd(group)) < to; ) {
+              sweepers[w].sweep(cell, Math.min(to, cell + group));
+            }
+          });
     }
     Arrays.stream(sweepers).forEach(sweeper -> work.add(sweeper.work()));
-    Arrays.stream(outer).forEach(sweeper -> work.add(sweeper.work()));
     List<List<Neighbor>> found =
         answer(part.size(), q -> expect(nearest, q), q -> merge(nearest, q, k));
     new WildSearch(index, scheduler).complete(part, queries, k, found);
     return found;
   }
 
-  /** {@code outer} is empty if the index isn't split. */
-  private void sweepSpan(int first, Sweeper[] sweepers, FringeSweeper[] outer, int queries) {
-    int leaves = index.shape.leaves();
-    int end = Math.min(leaves, first + FringeSweeper.SPAN);
-    long[][] reached = new long[outer.length == 0 ? 0 : Math.ceilDiv(end - first, Tables.ROWS)][queries];
-    if (outer.length > 0) {
-      scheduler.parallel(outer.length, w -> outer[w].reach(first / FringeSweeper.SPAN, reached));
-    }
-    // A small index has too few cells to deal them out in groups. No group lies across two heads.
-    int group = Integer.highestOneBit(Math.clamp(leaves / sweepers.length / 8, 1, Sweeper.CELLS));
-    for (int from = first; from < end; from += PORTION_CELLS * sweepers.length) {
-      AtomicInteger next = new AtomicInteger(from);
-      int to = Math.min(end, from + PORTION_CELLS * sweepers.length);
-      scheduler.parallel(
-          sweepers.length,
-          w -> {
-            for (int cell; (cell = next.getAndAdd(group)) < to; ) {
-              int last = Math.min(to, cell + group);
-              if (outer.length == 0) {
-                sweepers[w].sweep(cell, last);
-              } else {
-                sweepers[w].sweep(cell, last, reached[(cell - first) / Tables.ROWS]);
-              }
-            }
-          });
-    }
-  }
-
-  private FringeSweeper[] sweepFringe(Split split, Queries queries, Nearest[] nearest, int cores) {
+  private void sweepFringe(Split split, Queries queries, Nearest[] nearest, int cores) {
     FringeSweeper[] sweepers = new FringeSweeper[Math.min(cores, queries.count)];
     scheduler.parallel(
         sweepers.length,
@@ -247,7 +229,7 @@ public final class Search {
         scheduler.parallel(sweepers.length, w -> sweepers[w].sweep(part, first));
       }
     }
-    return sweepers;
+    Arrays.stream(sweepers).forEach(sweeper -> work.add(sweeper.work()));
   }
 
   /** Any worker's radius holds for all, which spares most of their reads. */

@@ -19,12 +19,7 @@ record Slots(Index index, int[] slots, double coarsest) implements Boxes.Source 
    * stored values. Either is rounded once, by no more than the {@link Outskirts} allow.
    */
   static Slots of(Index index, int[] slots, float radius, float error) {
-    return new Slots(index, slots, coarsest(radius, error));
-  }
-
-  /** What such a fringe's error leaves for that of a row's code. */
-  static double coarsest(float radius, float error) {
-    return error - 1.5 * Outskirts.ROUNDING * radius;
+    return new Slots(index, slots, error - 1.5 * Outskirts.ROUNDING * radius);
   }
 
   @Override

@@ -22,9 +22,6 @@ final class Sweeper {
   /** The most cells in a sweep. Their blocks are listed first, so that their fetches overlap. */
   static final int CELLS = 4 * GROUP;
 
-  /** One query's distance from one center costs as much as this many in a group. */
-  private static final int ALONE = 5;
-
   private final Cells cells;
   private final Shape shape;
   private final int stride;
@@ -133,44 +130,6 @@ final class Sweeper {
     }
   }
 
-  /**
-   * The same for cells within one head of boxes.
-   *
-   * @param reached for each query, a bit for each of the head's cells that it may reach
-   */
-  void sweep(int from, int to, long[] reached) {
-    long own = FringeScanner.first(to - from);
-    long pairs = 0;
-    for (long bits : reached) {
-      pairs += Long.bitCount(bits >>> (from % Long.SIZE) & own);
-    }
-    if (pairs * ALONE > (long) (to - from) * reached.length) {
-      sweep(from, to);
-      return;
-    }
-    int[] counts = new int[to - from];
-    for (int q = 0; pairs > 0 && q < reached.length; q++) {
-      for (long bits = reached[q] >>> (from % Long.SIZE) & own; bits != 0; bits &= bits - 1) {
-        int i = Long.numberOfTrailingZeros(bits);
-        visits[i].numbers[counts[i]++] = q;
-      }
-    }
-    scanner.work += Work.VISIT * pairs;
-    for (int i = 0; i < counts.length; i++) {
-      Visit visit = visits[i];
-      visit.cell = from + i;
-      visit.blocks = 0;
-      if (counts[i] > 0 && cells.first(visit.cell) < cells.end(visit.cell)) {
-        visitors.start(visit.cell);
-        visit.blocks = order(visit, admitOneByOne(visit, counts[i]));
-      }
-      blocks.add(cells.first(visit.cell), visit.blocks);
-    }
-    for (int i = 0; i < counts.length; i++) {
-      scan(visits[i]);
-    }
-  }
-
   /** Returns how many blocks have a visitor. */
   private int plan(Visit visit) {
     int cell = visit.cell;
@@ -187,10 +146,10 @@ final class Sweeper {
       return 0;
     }
     visitors.start(cell);
-    return order(visit, visitors.isAnchored() ? admitOneByOne(visit, admitted) : admitted);
+    return order(visit, visitors.isAnchored() ? admitByAnchor(visit, admitted) : admitted);
   }
 
-  private int admitOneByOne(Visit visit, int admitted) {
+  private int admitByAnchor(Visit visit, int admitted) {
     for (int v = 0; v < admitted; v++) {
       int query = visit.numbers[v];
       float square = visitors.center(query, visitors.centered, 0);
