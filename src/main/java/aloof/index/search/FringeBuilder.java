@@ -19,8 +19,8 @@ final class FringeBuilder {
   /** Its share of all rows. */
   private static final double SHARE = 0.1;
 
-  /** The share of the heap that it may take. */
-  private static final double HEAP_SHARE = 0.1;
+  /** The share of the heap that it may take. More would push a full node's index out of memory. */
+  private static final double HEAP_SHARE = 0.06;
 
   /** The share of its rows whose codes are too coarse to choose their bins. Each costs a read. */
   private static final double COARSE = 0.002;

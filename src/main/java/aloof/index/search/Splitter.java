@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the {@link Split} of the indexes that share some {@link Cells}. Unless the background has
- * done that, it waits until their searches have cost about as much as it will, so a few scores
+ * done that, it waits until their searches would have saved about what it costs, so a few scores
  * never pay for one. No search waits for another's. Safe for many threads.
  */
 final class Splitter {
@@ -29,8 +29,8 @@ final class Splitter {
   /** The heap must have room for one record in this many. */
   private static final int LEAST_SHARE = 32;
 
-  // Probing one cell costs as much as building for, or splitting, this many records.
-  private static final int BUILT_A_CELL = 100;
+  // It saves the probe of one cell as much as building for, or splitting, this many records costs.
+  private static final int BUILT_A_CELL = 20;
   private static final int SPLIT_A_CELL = 4000;
 
   private final AtomicLong probed = new AtomicLong();
