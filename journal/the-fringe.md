@@ -58,7 +58,7 @@ A probe from abroad reads about 50 KB, or 12 µs at that rate, and takes 14. So 
 ## On real machines
 
 In a trial on machines of 4 GiB, a node's own memory rose from 1.0 to 1.2 GB to 1.4. A later night with three runs at once had 1.8 GB, and its index no longer fitted. The fringe's part in that is not known.
-After a restart nodes built it in the middle of the run, which took the slowest 3 to 23 s. So a run now builds one only after about a night and a half of searches, and it takes at most 6% of the heap, not 10%. At 25 million that is 6% of the rows. The tables above are from before that.
+After a restart nodes built it in the middle of the run, which took the slowest 3 to 23 s. So a run now builds one only after about a night and a half of searches, and it takes at most 6% of the heap, not 10%. At 25 million that is 6% of the rows, or 150 MB. The tables above are from before that, and the night on `payments` then took 6.26 s against 10.77.
 
 ## A thousand neighbors
 

@@ -4,10 +4,10 @@ import java.util.Arrays;
 
 /**
  * Learns for which queries a probe of the fringe alone finds as much as one of the cells, which
- * costs up to twice as much. Where a few features have heavy tails, an outlier's neighbors
- * lie in the fringe. Where all scatter alike, they lie in the middle of its own cell. Queries are
- * of a kind if they are about as many radii from their own cell's center, and some of each kind try
- * both ways. Safe for many threads.
+ * costs up to twice as much. Where a few features have heavy tails, an outlier's neighbors lie in
+ * the fringe. Where all scatter alike, they lie in the middle of its own cell. Queries are of a
+ * kind if they are about as many radii from their own cell's center, and some of each kind try both
+ * ways. Safe for many threads.
  */
 final class ProbeJudge {
   enum Way {
