@@ -207,16 +207,17 @@ No workload or seed was changed, and only the last test waits where it did not.
 
 ## A second reading of the waves' and the chores' changes
 
-The tester, a model that wrote none of them, read every replaced line of the tests from 30fc71ef to 6740672d, but for the profiles. It ran no planted bugs. No old test's seed or workload was eased.
+The tester, a model that wrote none of them, read every replaced line of the tests from 30fc71ef to 5a984032, but for the profiles. It ran no planted bugs. No old test's seed or workload was eased.
 
 | Test | Ruling |
 |---|---|
 | `SolverCasesTest`: a hopeless run, and a large node | **Looser.** The limits are the same, but the build no longer fails on them. Both are in the README's known issues |
 | `TrafficRules`: the cap across runs | **Was looser, and is mended.** One unanswered recall added all that had ever left the bank to the room for new records. What stays wider follows the credit: with an own list, an unanswered wave may have logged up to that |
 | `SolverNightsTest`: a looser verdict | **Had stopped testing its case, and is mended.** Its warm rerun got no verdict to loosen. The cold one asserts that it did |
-| `Retirements`, `RunRules`: a retired `after` | **A little looser, and open.** They excuse a refusal that names any retired snapshot, and not only the request's own `after` |
+| `Retirements`, `RunRules`: a retired `after` | **Were a little looser, and are mended.** They excused a refusal that named any retired snapshot, and not only the request's own `after` |
 | `ErasureTest`: a damaged copy | The list of files gets a second that it didn't have. The promise, that the secret is gone when the command returns, is checked as before |
 | `SlowAndLostNodesTest` | It is newer than that range's start. It has since got a third run in which to learn of the slow node |
 | `SolverHistoryTest`, `LimitWatch`, `AllowedFields`, `Referee`, `ListRules`, `Membership`, `PolicyTest`, `GatewayTest` | Follow the credit's new rule, the waves' messages and late records. A skipped day allows one more account, where the rule allows two |
 | The tests and planted bugs that ask for the old rounds | As strict, but they no longer say anything of the default. `SolverBugs` plants their like in the waves |
+| `ApiTest`, `PageTest`, `SignInPageTest`, `CasesPageTest` | Follow the Search page and scores against older neighbors. `ApiTest` leaves the two routes of `find` to other tests |
 | The rest of the two tables above | As strict |
