@@ -135,6 +135,7 @@ public final class BankNode {
     store = new PieceStore(disk);
     store.sealOldFiles();
     peers = new BankCaller(config::members, network, scheduler);
+    peers.takeTurnAs(name, config);
     night = new Night(this::hasRuns, scheduler);
     var pace = new Throttle(night, scheduler);
     watch = new PeerWatch(name, network, scheduler);

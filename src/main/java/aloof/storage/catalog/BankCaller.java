@@ -33,6 +33,7 @@ import java.util.function.Supplier;
  * answers pings; a silent one is given up within seconds, and tried last for a while.
  */
 public final class BankCaller {
+  private static final int MANY_NODES = 48;
   private static final Duration PING_AFTER = Duration.ofMillis(500);
 
   /** A machine that stops in mid-call loses its connection in about this time anyway. */
@@ -63,7 +64,6 @@ public final class BankCaller {
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Supplier<List<String>> members;
-  private final long favorite;
   private final Network network;
   private final Scheduler scheduler;
   private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
@@ -71,6 +71,7 @@ public final class BankCaller {
   private final Map<String, CompletableFuture<?>> pings = new ConcurrentHashMap<>();
   private final Map<String, Long> sendingBytes = new ConcurrentHashMap<>();
   private volatile List<String> slow = List.of();
+  private volatile long favorite;
   private long slowPingNanos;
 
   public BankCaller(Supplier<List<String>> members, Network network, Scheduler scheduler) {
@@ -78,6 +79,16 @@ public final class BankCaller {
     this.favorite = scheduler.randomLong();
     this.network = network;
     this.scheduler = scheduler;
+  }
+
+  /**
+   * A large bank's founders take the members in turn. Random favorites would give one of them well
+   * over its share of the calls.
+   */
+  public void takeTurnAs(String node, BankConfig config) {
+    if (config.nodes().size() >= MANY_NODES && config.nodes().containsKey(node)) {
+      favorite = config.nodes().headMap(node).size();
+    }
   }
 
   /** Each caller has its own favorite, so that the members share the work. */
