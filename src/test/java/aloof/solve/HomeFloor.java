@@ -35,8 +35,9 @@ record HomeFloor(long floor, long allowed, long disclosed) {
   static final Scheduler SCHEDULER = new ThreadScheduler();
 
   static MemoryConsortium generated(Workload workload, int banks, long records, long seed) {
-    var consortium = new MemoryConsortium(Generator.SCHEMA, banks, 2, SCHEDULER);
-    consortium.generate(new Generator(workload, seed, records, banks, false));
+    var generator = new Generator(workload, seed, records, banks, false);
+    var consortium = new MemoryConsortium(generator.schema(), banks, 2, SCHEDULER);
+    consortium.generate(generator);
     return consortium;
   }
 
