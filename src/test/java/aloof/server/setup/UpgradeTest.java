@@ -185,6 +185,8 @@ class UpgradeTest {
 
   /** Asks every gateway what the old release was asked. */
   private void checkAnswers() throws IOException {
+    String policy = cluster.run("policy", "--bank", "bank-01").ok().out();
+    assertTrue(policy.contains("window=25h") && !policy.contains("late="), policy);
     for (String line : Files.readAllLines(root.resolve("expected/answers.jsonl"))) {
       JsonNode old = JsonMapper.shared().readTree(line);
       String bank = old.get("bank").asString();
