@@ -85,7 +85,7 @@ class IndexedClusterTest {
   void aNodeIndexesForItselfAndAsAStandInAndCompactionErasesBoth(@TempDir Path folder) {
     try (TestCluster cluster = TestCluster.start(folder, 1, 3)) {
       load(cluster, 60_000);
-      Eventually.holds("its own index and ten more", () -> files(cluster, ".index").size() == 11);
+      Eventually.holds("its own index and two more", () -> files(cluster, ".index").size() == 3);
       List<String> before = files(cluster, ".blocks");
       load(cluster, 60_000, "--night=2", "--only=delete");
       cluster.run("compact", "--bank=bank-01").ok();
