@@ -60,7 +60,7 @@ final class HomeLadder {
   private static final double NEARLY = 0.8;
 
   /** No probe's bound is trusted to be nearer than this share to the score at home. */
-  private static final double TRUSTED = 0.97;
+  private static final double TRUSTED = 0.985;
 
   private final BankView view;
   private final int k;
@@ -129,7 +129,7 @@ final class HomeLadder {
   }
 
   /**
-   * Those that an exact search might keep at home. It costs ten probes and more, and takes about 1%
+   * Those that an exact search may well keep at home. It costs ten probes and more, and takes about 1%
    * off a bound, so the others leave without one. A few get theirs anyway, which shows how much.
    */
   private List<Contender> doubtful(List<Contender> ready, double floor) {
@@ -137,7 +137,7 @@ final class HomeLadder {
     if (kept.size() < LEAST_BEAM || unsearched.size() <= LEAST_BEAM) {
       return unsearched.reversed().stream().limit(LEAST_BEAM).toList();
     }
-    double share = Math.min(TRUSTED, Quantiles.quartiles().index(1).compute(kept));
+    double share = Math.min(TRUSTED, Quantiles.median().compute(kept));
     return unsearched.stream().filter(one -> share * one.bound <= floor).toList();
   }
 
