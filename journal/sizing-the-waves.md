@@ -46,7 +46,9 @@ Its cut-offs are scaled by the eighth root of the windows' sizes. Before that, a
 ### Exact searches at home
 
 On machines one cost a node 2 to 9 ms, since a small bank's radius is wide. In the thin case it left 98.4 to 99.5% of the probes' bound, which is only the index's rounding.
-So a day's record now leaves on its probes, unless it is within 3% of the level, or as much more as searches have shown. Its search at home comes with its score, within the pooled radius. A full list keeps the search, since its proofs need it.
+So a day's record now leaves on its probes, unless it is within 1.5% of the level, or as much more as the median search has taken off. Its search at home comes with its score, within the pooled radius. A full list keeps the search, since its proofs need it.
+
+**The first rule was 3%, or the lower quartile.** On machines about a quarter of the probes miss much, so that quartile fell either way. 28 banks searched for 500 to 1,900 records in 1 to 5 s, and 22 took 7 to 21 s, mostly for nearly their whole wave. Those sent no fewer, and all waited for them.
 
 ### Lifts and messages
 

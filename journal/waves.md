@@ -3,7 +3,7 @@
 ## The problem
 
 In 49 banks a night's lists took 104 s, and the hardware needs about 6 ([the table](where-the-time-goes.md)). Nodes waited for 62% of that time, through 13 rounds. Every candidate went to every bank, in small batches, and the lists took turns.
-Floors, guidance, passes and regions steer each other, and three attempts at tuning them had missed. So the drivers are replaced. The new ones are behind `-Daloof.waves=true` until they let as few records out as the old.
+Floors, guidance, passes and regions steer each other, and three attempts at tuning them had missed. So the drivers are replaced. The new ones began behind a switch, and are now [the default](waves-by-default.md).
 
 ## The design, and where it left its model
 

@@ -129,8 +129,8 @@ final class HomeLadder {
   }
 
   /**
-   * Those that an exact search may well keep at home. It costs ten probes and more, and takes about 1%
-   * off a bound, so the others leave without one. A few get theirs anyway, which shows how much.
+   * Those that an exact search may well keep at home. It costs ten probes and more, and takes about
+   * 1% off a bound, so the others leave without one. A few get theirs anyway, which shows how much.
    */
   private List<Contender> doubtful(List<Contender> ready, double floor) {
     List<Contender> unsearched = ready.stream().filter(one -> !one.searched).toList();
