@@ -234,7 +234,11 @@ class Client:
             return frame
 
         for batch in _batches(dict.fromkeys(texts)):
-            question = {"ids": batch, "snapshot": snapshot, "neighbors": neighbors}
+            question: dict[str, object] = {
+                "ids": batch,
+                "snapshot": snapshot,
+                "neighbors": neighbors,
+            }
             if neighbors_before:
                 question["neighborsBefore"] = neighbors_before
             try:
