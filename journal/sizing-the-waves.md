@@ -75,3 +75,36 @@ Recalling every scored candidate that had no proof yet made `payments`' second n
 ## A rerun
 
 It may only send what its first run did, and looked for a wave's worth of those down to a floor of 0: 75 s in place of 2. The feature's builder, a model, found it. A rerun now stops at its first run's cut-offs.
+
+## Against 0.6.0
+
+`681fe2d8` against `e47247a2` on 32 vCPUs of an AMD EPYC. **Each is one run,** since a first attempt failed and left no time for three. All digests that both finished agree.
+
+**The limits on records are not all met,** though the waves are the default. They are 1.15, and 1.5 for a cold run of all but `payments`. These are the small case's counts, with 0.6.0's first. The day has no like day before it.
+
+| Workload | Cold | Next night | The one after | A first day |
+|---|---|---|---|---|
+| `payments` | 4,826; 4,819 | 1,333; 1,302 | 1,250; 1,201 | 3,612; 3,675 |
+| `groups` | 2,418; 2,878 | 1,144; 1,090 | 1,097; 1,100 | **3,283; 3,912** |
+| `visitors` | 2,417; 2,439 | 1,041; 1,043 | 1,056; 1,034 | 2,865; 3,179 |
+| `niches` | 2,999; 3,238 | 1,147; 1,253 | 1,114; 1,109 | **2,788; 3,294** |
+| `gauss` | 19,433; 19,629 | **1,797; 2,073** | 1,544; 1,551 | 6,097; 6,119 |
+| `duplicates` | 1,108; 1,156 | 1,049; 1,071 | 1,053; 1,071 | 2,632; 2,675 |
+| `one-hot` | 39,846; 45,301 | 18,905; **not done in 130 s,** where 0.6.0 took 22 | | |
+| `cube` | 13,305; 14,034 | 4,858; 4,483 | **1,838; 2,710** | **2,545; 3,100** |
+| `copies` | 5,384; 5,054 | 22,838; 6,037 | 7,453; 6,040 | 2,843; 2,946 |
+| `plans` | 2,092; 1,800 | 2,946; 2,364 | 2,912; 2,339 | 4,600; 4,852 |
+
+    ./aloof bench payments --records 16000000 --banks 20 --uneven --nodes 1 --seed 480517 --steps warm,day,night:2 --rest 10s
+
+| Real processes, the last night | 0.6.0 | Waves | Share | Goal |
+|---|---|---|---|---|
+| Seconds to all lists | 6.43 | 5.17 | 0.80 | 0.33 |
+| The full list; the day's | 6.43; 4.89 | 3.66; 5.17 | | |
+| Nodes' CPU seconds a million records | 7.67 | 6.92 | 0.90 | 0.40 |
+| MB between sites | 56.3 | 51.9 | 0.92 | 0.50 |
+| Records that left | 10,850 | 11,752 | 1.08 | 1.15 |
+| The day's waves | 5 | 2 | | 5 |
+| Records in the first full list | 6,197 | **8,274** | 1.34 | 1.15 |
+
+The night before took 8.69 and 6.71 s. Banks this small skip most rungs, and exact searches still took 37 CPU seconds against 40.
