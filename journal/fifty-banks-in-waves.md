@@ -58,6 +58,7 @@ What stands in the way, in the order of its cost:
 
 - **Help for a slow node seems to make the longest tail.** The second wave at home took 4.7 s in the median bank, and 15 to 27 in the seven last, all of 3 machines. Each of those had asked second holders to get ready for a node that lagged.
   In the five that we looked at, that node had under 7,000 major faults and the other two 47,000 to 264,000, where the median node had 250. All 16 banks that paged were among the 20 that had asked. So the check for room isn't enough in 4 GiB. We didn't try a night without that help.
+  The slowest banks also [searched exactly for nearly their whole wave](sizing-the-waves.md#exact-searches-at-home), which may be what made a node lag. That rule has changed since, and is untimed.
 - **Too many records leave.** The shared cut-off was within 0.5% of its end after the first wave. The second sent 105,632 more, for the banks' own lists, and 1,202 of those needed a score. It took half of the night.
 - **Even without waiting, nodes do too much.** The median one used 21 CPU seconds. For the day's lists the mean one spent 7.6 on exact searches, 2.4 on probes and 1.6 on its own bounds.
 - **Memory grows, and then all page.** The median node's own memory was 1.4 GB on night 3, and 1.8 on nights 5 and 6. It then had 82,000 and 45,000 major faults. On night 5, twelve nodes' profiles gave a fifth of their CPU to fetching pages. We don't know what holds that memory.
