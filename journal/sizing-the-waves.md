@@ -95,6 +95,9 @@ It may only send what its first run did, and looked for a wave's worth of those 
 | `copies` | 5,384; 5,054 | 22,838; 6,037 | 7,453; 6,040 | 2,843; 2,946 |
 | `plans` | 2,092; 1,800 | 2,946; 2,364 | 2,912; 2,339 | 4,600; 4,852 |
 
+    
+That night of `one-hot` is slow, and not stuck. Run again on four busy cores, it took 113 s in ten waves and sent 17,520.
+
     ./aloof bench payments --records 16000000 --banks 20 --uneven --nodes 1 --seed 480517 --steps warm,day,night:2 --rest 10s
 
 | Real processes, the last night | 0.6.0 | Waves | Share | Goal |
