@@ -125,12 +125,12 @@ The second reader tried to refute each argument that a limit has no safe fix. Al
 
 Each bug whose file calls it open has words in the README's known issues, and a test whose `@KnownBug` names its file. These are the exceptions.
 
-| In the README | Why it has no test |
+| Among [the known issues](../docs/limits.md#known-issues) | Why it has no test |
 |---|---|
 | [A restored bank of one machine committed nothing](bugs/lone-member-commits-nothing-after-restore.md) | Nothing is known to bring it about |
 | [A million candidates, or very many snapshots](bugs/solve-heap-is-not-all-counted.md) | Only a process that runs out of heap shows them. The index on the heap has a test |
 
-The README doesn't list the following one by one. A test that must fail needs a case that does, and for most of them nobody has one.
+That page doesn't list the following one by one. A test that must fail needs a case that does, and for most of them nobody has one.
 
 | Lead | State |
 |---|---|
@@ -143,11 +143,11 @@ The README doesn't list the following one by one. A test that must fail needs a 
 | A negative zero that an earlier release logged is new once more | It counts a record once too often, and never too seldom. No fix is possible, since the log has only a digest |
 | [Reading a Raft snapshot makes three copies](bugs/raft-snapshot-copies-the-state.md) | It costs memory, and no process was seen to end of it |
 
-What has no safe fix because a sound source, a restart or an honest member looks just the same is among the README's limits.
+What has no safe fix because a sound source, a restart or an honest member looks just the same is among [the limits](../docs/limits.md#limits).
 
 ## What fixes have left
 
-These files name a remainder of their bug. None of these remainders has a test that is expected to fail, or a line of its own in the README, and most were only reasoned.
+These files name a remainder of their bug. None of these remainders has a test that is expected to fail, or a line of its own among the known issues, and most were only reasoned.
 
 | Kind | Remainders |
 |---|---|
