@@ -17,5 +17,5 @@ Not taken:
 - More JVMs. `BackupTest` takes nearly three cores on an idle machine, and a simulation beside it 8 or 16.
 - The archive for nodes and coordinators. It saves a seventh of a start's CPU, but a coordinator grows by about 10 MB.
 
-The [tests that plant a bug](../docs/testing.md#planted-bugs) on random seeds print the one
+The [tests that plant a bug](../docs/testing.md#the-simulation) on random seeds print the one
 that caught it, which shows how much of their allowance is left. The rarest [have scenes](loose-tests.md#scenes-in-place-of-luck).

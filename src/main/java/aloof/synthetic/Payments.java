@@ -4,7 +4,8 @@ import java.util.stream.LongStream;
 
 /**
  * Card payments whose features derive from a cardholder and a merchant, scaled to a spread of about
- * 1, as a fraud team's would be. docs/workloads.md lists them.
+ * 1, as a fraud team's would be. Features 0 to 3 describe the amount, 4 to 9 the time and place, 10
+ * to 14 the card, and 15 to 26 the merchant and basket. The rest are flags and small counts.
  */
 final class Payments {
   static final int AMOUNT = 1;

@@ -14,7 +14,17 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The history check as a program. It exits with 0 if every promise held. */
+/**
+ * The history check as a program. It exits with 0 if every promise held.
+ *
+ * <p>Two faults are under way at a time: kills, pauses, partitions, reset connections, wiped, old
+ * or damaged disks, indexes and proofs, and retirements. Lasting ones follow, such as a hung disk,
+ * a starved leader, a dead rack and a lost bank.
+ *
+ * <p>Besides the promises, it checks that no write overrules one newer than its etag, and that
+ * candidates are logged first, within the cap, and in no other site's files. Within three minutes
+ * of the faults, all copies must be back and a run must commit.
+ */
 @Command(
     name = "history-check",
     mixinStandardHelpOptions = true,

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test of one of the README's known issues. It asserts the right behavior, and is expected
+ * Marks a test of a known issue in docs/limits.md. It asserts the right behavior, and is expected
  * to fail an assertion. Once the bug is fixed the mark fails the build, so it can't outlive it.
  */
 @Target(ElementType.METHOD)

@@ -27,6 +27,10 @@ import java.util.Set;
  * A {@link Base} that outlasts the process, but for its fresh records. Its manifest, named after
  * the partitions, holds the tree and names the segments' files, and is written last.
  *
+ * <p>The manifest {@code KEY.index} has "ALIX", the format and the rows in a block, which depend on
+ * the processor. Then come its files' ids, the tree with the scales, each cell's place, the pieces'
+ * names, the schema's digest, the position and a CRC32C, as an {@link ArrayWriter} lays them out.
+ *
  * @param schema see {@link Slot.Kept}
  * @param held at least the references in its files
  */

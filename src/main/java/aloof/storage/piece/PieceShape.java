@@ -33,7 +33,11 @@ import java.util.zip.CRC32C;
  *     sections    in the table's order, each with checksums of its own
  * </pre>
  *
- * An erased row is zeros in its row, key, time, text and attributes, which fail their checks. No
+ * Values are as given: float32 if that is exact, and NaN for empty. Keys are {@link IdKeys}, times
+ * are milliseconds since 1970 with the largest for none, and an origin is the position of the row's
+ * load. The digest is 16 bytes of the SHA-256 of the format, a salt and the {@link #contentDigest}.
+ *
+ * <p>An erased row is zeros in its row, key, time, text and attributes, which fail their checks. No
  * other checksum depends on it: a CRC over bytes and their own CRC is the same whatever the bytes
  * are.
  *
