@@ -54,6 +54,7 @@ import aloof.storage.replica.RecordService;
 import aloof.storage.replica.Repairer;
 import aloof.storage.replica.SchemaFit;
 import aloof.storage.replica.SliceCache;
+import aloof.storage.replica.SliceSender;
 import aloof.storage.replica.Sweeper;
 import aloof.storage.replica.Throttle;
 import aloof.storage.replica.Undoer;
@@ -171,7 +172,9 @@ public final class BankNode {
     new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
     new PieceService(name, store, slices, follower, sweeper, peers, scheduler).serve(endpoint);
-    var checker = new LoadChecker(config.schema(), follower, fetcher, slices, peers, scheduler);
+    var sender = new SliceSender(name, follower, peers, scheduler);
+    sender.serve(endpoint);
+    var checker = new LoadChecker(config.schema(), follower, fetcher, slices, sender, scheduler);
     checker.serve(endpoint);
     LoadWarmUp.serve(endpoint);
     endpoint.serve(
@@ -183,7 +186,12 @@ public final class BankNode {
     endpoint.serve(
         BankCalls.DELIVERED,
         (_, nothing) -> {
+          // In a small bank every loader says so.
+          boolean first = night.stage() != Stage.LOADING;
           night.announce();
+          if (first) {
+            sender.openRoutes();
+          }
           return nothing;
         });
     endpoint.serve(

@@ -18,6 +18,7 @@ record LoadPhases(Endpoint open, Recorder recorder) implements Endpoint {
           BankCalls.PUT.name(), Phase.LOAD_STORING,
           BankCalls.CHECK.name(), Phase.LOAD_CHECKING,
           BankCalls.CHECK_SLICES.name(), Phase.LOAD_CHECKING,
+          BankCalls.PASS_SLICES.name(), Phase.LOAD_CHECKING,
           BankCalls.JUDGE.name(), Phase.LOAD_CHECKING,
           BankCalls.DAYS.name(), Phase.LOAD_EXPIRY,
           BankCalls.COMMAND.name(), Phase.LOAD_COMMITTING);

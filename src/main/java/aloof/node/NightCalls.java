@@ -1,11 +1,13 @@
 package aloof.node;
 
 import aloof.chore.Night;
+import aloof.proto.BundleSlice;
 import aloof.proto.PieceFile;
 import aloof.proto.PutRequest;
 import aloof.proto.Question;
 import aloof.proto.ShardRequest;
 import aloof.proto.SliceCheckRequest;
+import aloof.proto.SliceChecks;
 import aloof.proto.WriteTicket;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
@@ -35,9 +37,10 @@ record NightCalls(Endpoint open, Night night, Supplier<CatalogView> views) imple
             case ShardRequest step when isForLists(step) -> night.duringRun(work);
             case PutRequest put when isOfLoad(put) ->
                 night.duringLoad(bytes(put.getFilesList()), work);
-            case SliceCheckRequest check ->
+            case SliceCheckRequest check -> night.duringLoad(bytes(check), work);
+            case SliceChecks checks ->
                 night.duringLoad(
-                    bytes(check.getSlicesList().stream().map(it -> it.getFile()).toList()), work);
+                    checks.getChecksList().stream().mapToLong(NightCalls::bytes).sum(), work);
             default -> ofLoad ? night.duringLoad(0, work) : work.get();
           };
         });
@@ -59,6 +62,10 @@ record NightCalls(Endpoint open, Night night, Supplier<CatalogView> views) imple
                 .filter(ticket -> !ticket.getKey().isEmpty())
                 .map(WriteTicket::getNumber)
                 .anyMatch(number -> number == put.getFiles(0).getRef().getTicket()));
+  }
+
+  private static long bytes(SliceCheckRequest check) {
+    return bytes(check.getSlicesList().stream().map(BundleSlice::getFile).toList());
   }
 
   private static long bytes(List<PieceFile> files) {

@@ -58,7 +58,7 @@ public final class BankCaller {
    * In a large load most take longer than half a second, and a ping would go with each. A quick one
    * waits this long for a late third copy anyway.
    */
-  private static final Duration PING_SLOW_PUT_AFTER = Duration.ofMillis(1500);
+  public static final Duration PING_SLOW_PUT_AFTER = Duration.ofMillis(1500);
 
   /** How long the catalog, or enough machines for a load, may be missing before a call fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -157,7 +157,8 @@ public final class BankCaller {
     return await(address, reply, PING_AFTER, down);
   }
 
-  private <R> R await(
+  /** The same for a call that usually takes longer. */
+  public <R> R await(
       String address, CompletableFuture<R> reply, Duration pingAfter, BooleanSupplier down) {
     try {
       long start = scheduler.nanos();
@@ -192,6 +193,11 @@ public final class BankCaller {
       pings.put(address, ping);
     }
     return ping;
+  }
+
+  /** Has the route to a machine opened, and draws no conclusion. It never blocks. */
+  public void greet(String address) {
+    var _ = network.call(address, BankCalls.PING, BankCalls.VOID, MOST_SILENCE);
   }
 
   private void ping(String address, CompletableFuture<?> reply, BooleanSupplier down) {
@@ -327,9 +333,13 @@ public final class BankCaller {
     slow = addresses;
   }
 
+  public boolean isSlow(String address) {
+    return slow.contains(address);
+  }
+
   private boolean lags(String address) {
     CompletableFuture<?> ping = pings.get(address);
-    return slow.contains(address) || (ping != null && !ping.isDone());
+    return isSlow(address) || (ping != null && !ping.isDone());
   }
 
   /**

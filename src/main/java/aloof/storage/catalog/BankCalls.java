@@ -48,7 +48,9 @@ import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.SizesQuery;
 import aloof.proto.SizesReply;
+import aloof.proto.SliceCheckReplies;
 import aloof.proto.SliceCheckRequest;
+import aloof.proto.SliceChecks;
 import aloof.proto.SliceQuery;
 import aloof.proto.UndoReply;
 import aloof.proto.UndoRequest;
@@ -175,12 +177,17 @@ public final class BankCalls {
   public static final Method<SliceQuery, BundleSlices> SLICES =
       method("Slices", SliceQuery.getDefaultInstance(), BundleSlices.getDefaultInstance(), NODES)
           .atOnce(FILES_AT_ONCE);
-  public static final Method<SliceCheckRequest, LoadCheckReply> CHECK_SLICES =
+  public static final Method<SliceChecks, SliceCheckReplies> CHECK_SLICES =
       method(
               "CheckSlices",
-              SliceCheckRequest.getDefaultInstance(),
-              LoadCheckReply.getDefaultInstance(),
+              SliceChecks.getDefaultInstance(),
+              SliceCheckReplies.getDefaultInstance(),
               NODES)
+          .inPlace();
+
+  /** Has a relay make that call. An empty reply says that it couldn't. */
+  public static final Method<SliceCheckRequest, SliceCheckReplies> PASS_SLICES =
+      method("PassSlices", SliceCheckRequest.getDefaultInstance(), CHECK_SLICES.reply(), NODES)
           .inPlace();
 
   /** A node's call to itself, with a bundle that it only reads. */

@@ -22,6 +22,7 @@ public final class Stragglers {
   private static final Duration LONE_TIME = Duration.ofSeconds(7);
 
   private final Scheduler scheduler;
+  private final int patiences;
   private final Set<String> asked = new HashSet<>();
   private final Multiset<String> owing = HashMultiset.create();
   private final Set<String> late = new HashSet<>();
@@ -31,7 +32,17 @@ public final class Stragglers {
   private boolean inTail;
 
   Stragglers(Scheduler scheduler) {
+    this(scheduler, 1);
+  }
+
+  private Stragglers(Scheduler scheduler, int patiences) {
     this.scheduler = scheduler;
+    this.patiences = patiences;
+  }
+
+  /** A relay first needs time to find a straggler of its own, and to hear the stand-ins. */
+  public static Stragglers ofRelays(Scheduler scheduler) {
+    return new Stragglers(scheduler, 3);
   }
 
   /** How long to wait for the last machine, once the others have taken this long. */
@@ -39,7 +50,7 @@ public final class Stragglers {
     return STAND_IN_TIME.plusNanos(othersNanos / 2);
   }
 
-  synchronized void asked(String machine) {
+  public synchronized void asked(String machine) {
     if (asked.isEmpty()) {
       firstAskedAt = scheduler.nanos();
     }
@@ -49,7 +60,7 @@ public final class Stragglers {
     noteTail();
   }
 
-  synchronized void answered(String machine) {
+  public synchronized void answered(String machine) {
     movedAt = scheduler.nanos();
     owing.remove(machine);
     noteTail();
@@ -65,8 +76,9 @@ public final class Stragglers {
   }
 
   /** Once so, always so. */
-  synchronized boolean isLate(String machine) {
-    if (inTail && scheduler.nanos() - tailAt > patience(tailAt - firstAskedAt).toNanos()) {
+  public synchronized boolean isLate(String machine) {
+    if (inTail
+        && scheduler.nanos() - tailAt > patiences * patience(tailAt - firstAskedAt).toNanos()) {
       late.addAll(owing);
     }
     return late.contains(machine);

@@ -8,20 +8,19 @@ import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
 import aloof.proto.PieceRef;
 import aloof.proto.RivalQuery;
+import aloof.proto.SliceCheckReplies;
 import aloof.proto.SliceCheckRequest;
+import aloof.proto.SliceChecks;
 import aloof.rpc.Endpoint;
-import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.PieceLists;
-import aloof.storage.load.Fanout;
 import aloof.storage.load.LoadReview;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.StoredKeys;
 import aloof.task.Scheduler;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +51,7 @@ public final class LoadChecker {
   private final CatalogCache follower;
   private final PieceFetcher fetcher;
   private final SliceCache slices;
-  private final Fanout fanout;
+  private final SliceSender sender;
   private final Scheduler scheduler;
   private final Map<Integer, StoredKeys> storedKeys = new ConcurrentHashMap<>();
 
@@ -64,14 +63,13 @@ public final class LoadChecker {
       CatalogCache follower,
       PieceFetcher fetcher,
       SliceCache slices,
-      BankCaller peers,
+      SliceSender sender,
       Scheduler scheduler) {
     this.schema = schema;
     this.follower = follower;
     this.fetcher = fetcher;
     this.slices = slices;
-    this.fanout =
-        new Fanout(follower::target, name -> follower.down().contains(name), peers, scheduler);
+    this.sender = sender;
     this.scheduler = scheduler;
   }
 
@@ -140,38 +138,31 @@ public final class LoadChecker {
                   new TreeMap<>(Maps.transformValues(plain, refs -> fetcher.open(view, refs))),
                   request.getRivals());
             });
-    return LoadReview.sum(Stream.concat(Stream.of(own), haveCompared(bundled, request)));
+    return LoadReview.sum(Stream.of(own, haveCompared(bundled, request)));
   }
 
-  private Stream<LoadCheckReply> haveCompared(List<BundleSlice> bundled, LoadCheckRequest request) {
-    Map<Integer, BundleSlice> byPartition = Maps.uniqueIndex(bundled, LoadChecker::partition);
-    return fanout
-        .briefly(
-            byPartition.keySet(),
-            BankCalls.CHECK_SLICES,
-            (partitions, _) ->
-                SliceCheckRequest.newBuilder()
-                    .addAllSlices(
-                        Lists.transform(
-                            partitions, p -> Objects.requireNonNull(byPartition.get(p))))
-                    .setMinPosition(request.getMinPosition())
-                    .setHistory(request.getHistory())
-                    .setPatient(request.getPatient())
-                    .setRivals(request.getRivals())
-                    .build())
-        .stream()
-        .map(Fanout.Answer::reply);
+  private LoadCheckReply haveCompared(List<BundleSlice> bundled, LoadCheckRequest request) {
+    return sender.send(
+        SliceCheckRequest.newBuilder()
+            .addAllSlices(bundled)
+            .setMinPosition(request.getMinPosition())
+            .setHistory(request.getHistory())
+            .setPatient(request.getPatient())
+            .setRivals(request.getRivals())
+            .build());
   }
 
-  private static int partition(BundleSlice slice) {
-    return slice.getFile().getRef().getPartition();
+  private SliceCheckReplies checkSlices(SliceChecks request) {
+    var replies = SliceCheckReplies.newBuilder();
+    request.getChecksList().forEach(check -> replies.addReplies(checkSlices(check)));
+    return replies.build();
   }
 
   private LoadCheckReply checkSlices(SliceCheckRequest request) {
     SortedMap<Integer, List<Piece>> fresh = new TreeMap<>();
     request
         .getSlicesList()
-        .forEach(slice -> fresh.put(partition(slice), List.of(slices.add(slice))));
+        .forEach(slice -> fresh.put(SliceSender.partition(slice), List.of(slices.add(slice))));
     return follower.withView(
         request.getHistory(),
         request.getMinPosition(),

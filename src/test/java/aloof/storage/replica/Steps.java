@@ -35,6 +35,7 @@ final class Steps {
           BankCalls.PUT,
           BankCalls.CHECK,
           BankCalls.CHECK_SLICES,
+          BankCalls.PASS_SLICES,
           BankCalls.UNDO);
 
   final List<String> taken = new ArrayList<>();
