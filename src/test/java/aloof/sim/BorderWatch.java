@@ -16,11 +16,13 @@ import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
+import aloof.proto.WaveReport;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.solve.CreditWatch;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Histogram;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
@@ -34,6 +36,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,6 +47,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Watches records leave their banks. Each must be in its bank's log first, within the cap over all
@@ -201,6 +205,7 @@ final class BorderWatch implements World.Tap {
     }
     checkStandIns(reply.getSurvey().getBoundsList());
     checkStandIns(reply.getDisclose().getBoundsList());
+    checkStandIns(bounds(reply.getAdvance().getReport()));
     if (reply.getDisclose().getTokensCount() > 0) {
       checkCandidates(site, question, reply, sealed);
     }
@@ -210,6 +215,13 @@ final class BorderWatch implements World.Tap {
     if (reply.getAdvance().hasBatch()) {
       checkBatch(site, question, reply, sealed);
     }
+  }
+
+  private static List<Double> bounds(WaveReport report) {
+    return Stream.concat(
+            Stream.of(report.getWithheld(), report.getDepth()),
+            Arrays.stream(Codec.places(report.getReady().getBinsList())).mapToObj(Histogram::bound))
+        .toList();
   }
 
   /** A number that only orders records could tell of their ids or values, so all must be alike. */
@@ -296,6 +308,13 @@ final class BorderWatch implements World.Tap {
       }
     }
     checkLimits(site, question, ids);
+    if (question.getMethod() == Question.Method.SCORE) {
+      sim.check(
+          run.total() <= question.getTop(),
+          "More records left in run %d than it scores",
+          question.getRun());
+      return;
+    }
     double share =
         (double) referee.books(site).pinnedRows(question.getSnapshot()).size()
             / recordsOfRun.get(question.getRun());

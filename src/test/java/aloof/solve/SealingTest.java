@@ -144,11 +144,12 @@ class SealingTest {
   }
 
   private void assertCaughtInAnInquiry(Consumer<Sealed.Builder> change) {
-    tamper(
-        BankRequest::hasInquire,
-        request ->
-            change.accept(request.getInquireBuilder().getInquiriesBuilder(0).getSealedBuilder()));
+    tamper(BankRequest::hasInquire, request -> change.accept(sealedIn(request)));
     assertCaught(Question.Method.LADDER);
+  }
+
+  private static Sealed.Builder sealedIn(BankRequest.Builder request) {
+    return request.getInquireBuilder().getInquiriesBuilder(0).getSealedBuilder();
   }
 
   private static ByteString flipped(ByteString bytes, int at) {
@@ -166,9 +167,9 @@ class SealingTest {
     assertCaughtInAnInquiry(batch -> batch.setCount(batch.getCount() + 1));
     assertCaughtInAnInquiry(batch -> batch.setPrints(batch.getValues()).clearValues());
     tamper(
-        BankRequest::hasMeasure,
+        BankRequest::hasInquire,
         request -> {
-          Sealed.Builder batch = request.getMeasureBuilder().getSealedBuilder(0);
+          Sealed.Builder batch = sealedIn(request);
           batch.setValues(flipped(batch.getValues(), 40));
         });
     assertCaught(Question.Method.SCORE);
@@ -177,11 +178,16 @@ class SealingTest {
   @Test
   void anEarlierRunsBatchFailsTheRun() {
     List<Sealed> earlier = new CopyOnWriteArrayList<>();
-    consortium.listener = (_, reply) -> earlier.addAll(reply.getDisclose().getSealedList());
+    consortium.listener =
+        (_, reply) -> {
+          if (reply.hasAdvance()) {
+            earlier.add(reply.getAdvance().getBatch().getSealed());
+          }
+        };
     assertRight(Question.Method.SCORE);
     tamper(
-        BankRequest::hasMeasure,
-        request -> request.getMeasureBuilder().setSealed(0, earlier.getFirst()));
+        BankRequest::hasInquire,
+        request -> sealedIn(request).clear().mergeFrom(earlier.getFirst()));
     assertCaught(Question.Method.SCORE);
 
     // The very batch that the same question has sent before.
@@ -209,9 +215,7 @@ class SealingTest {
   @Test
   void aBankMeasuresNoPointThatComesInTheOpen() {
     var chosen = Codec.points(List.of(new double[Generator.FEATURES]));
-    tamper(
-        BankRequest::hasMeasure,
-        request -> request.getMeasureBuilder().clearSealed().setPoints(chosen));
+    tamper(BankRequest::hasInquire, request -> sealedIn(request).setValues(chosen.toByteString()));
     assertCaught(Question.Method.SCORE);
     tamper(
         _ -> true,
@@ -294,7 +298,7 @@ class SealingTest {
     AtomicInteger disclosures = new AtomicInteger();
     consortium.listener =
         (_, reply) -> {
-          if (reply.hasDisclose() && disclosures.incrementAndGet() == 1) {
+          if (reply.hasAdvance() && disclosures.incrementAndGet() == 1) {
             IntStream.range(0, 3).forEach(consortium::failOver);
           }
         };

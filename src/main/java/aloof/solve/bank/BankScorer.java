@@ -4,18 +4,21 @@ import aloof.index.search.Search;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Squares;
+import aloof.proto.Answers;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.DiscloseReply;
+import aloof.proto.Batch;
+import aloof.proto.BeginReply;
+import aloof.proto.Inquiries;
+import aloof.proto.Inquiry;
 import aloof.proto.Invariant;
-import aloof.proto.Measure;
 import aloof.proto.Question;
-import aloof.proto.SurveyReply;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.EndedRuns;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
@@ -65,9 +68,10 @@ public final class BankScorer {
     Run run = run(request.getQuestion());
     BankReply.Builder reply =
         switch (request.getStepCase()) {
-          case SURVEY -> survey(run, wanted);
-          case DISCLOSE -> disclose(run, wanted, Objects.requireNonNull(key));
-          case MEASURE -> measure(run, request.getMeasure(), key);
+          case BEGIN -> count(run, wanted);
+          case ADVANCE -> disclose(run, wanted, Objects.requireNonNull(key));
+          case INQUIRE -> measure(run, request.getInquire(), Objects.requireNonNull(key));
+          case STEP_NOT_SET -> BankReply.newBuilder();
           default ->
               throw new Refusal("A run for scores has no step " + request.getStepCase() + ".");
         };
@@ -87,7 +91,7 @@ public final class BankScorer {
   }
 
   /** A bank that would not answer the points says so before their own bank lets them out. */
-  private BankReply.Builder survey(Run run, List<RecordId> wanted) {
+  private BankReply.Builder count(Run run, List<RecordId> wanted) {
     Optional<String> limit =
         wanted.isEmpty()
             ? log.limitOnPoints(run.question.getRun(), run.question.getTop())
@@ -95,8 +99,8 @@ public final class BankScorer {
     return limit.isPresent()
         ? hopeless("has reached " + limit.get())
         : BankReply.newBuilder()
-            .setSurvey(
-                SurveyReply.newBuilder()
+            .setBegin(
+                BeginReply.newBuilder()
                     .setRecords(run.view.records())
                     .setNeighborhood(run.view.shards().neighborhood()));
   }
@@ -113,14 +117,13 @@ public final class BankScorer {
         wanted.stream()
             .map(found::get)
             .filter(Objects::nonNull)
-            .map(BankScorer::candidate)
+            .map(record -> DisclosureLog.Candidate.of(record.id(), record.point()))
             .toList();
     if (!batch.isEmpty() && log.record(id, batch, run.view.records()) < batch.size()) {
       return hopeless("has reached " + log.room(id, run.view.records()).limit());
     }
-    RunTokens tokens = new RunTokens(log, run.view.machines(), id);
     List<Bounded> records =
-        tokens.logged().stream().map(one -> Objects.requireNonNull(found.get(one))).toList();
+        log.ids(id).stream().map(one -> Objects.requireNonNull(found.get(one))).toList();
     List<double[]> points = Lists.transform(records, Bounded::point);
     List<double[]> home = search(run, points, _ -> Double.POSITIVE_INFINITY);
     Predicate<RecordId> findsItself =
@@ -133,25 +136,22 @@ public final class BankScorer {
                         ? Squares.withoutSelf(home.get(r))
                         : Squares.within(home.get(r), Double.POSITIVE_INFINITY, run.view.k()))
             .toList();
-    var reply =
-        DiscloseReply.newBuilder()
-            .addAllSealed(key.close(points))
-            .setNeighbors(Codec.distances(others, true));
-    for (Bounded record : records) {
-      reply
-          .addTokens(tokens.of(record.id()))
-          .addFresh(log.isNew(id, record.id(), candidate(record).fingerprint()));
-    }
-    return BankReply.newBuilder().setDisclose(reply);
+    var reply = BankReply.newBuilder();
+    reply
+        .getAdvanceBuilder()
+        .getBatchBuilder()
+        .setPurpose(Batch.Purpose.SCORE)
+        .addAllTokens(ContiguousSet.closedOpen(0, records.size()))
+        .setSealed(key.closeWhole(points))
+        .setHome(Codec.distances(others, true));
+    return reply;
   }
 
-  private static DisclosureLog.Candidate candidate(Bounded record) {
-    return DisclosureLog.Candidate.of(record.id(), record.point());
-  }
-
-  private BankReply.Builder measure(Run run, Measure measure, @Nullable RunKey key) {
-    List<double[]> points = key == null ? List.of() : key.open(measure.getSealedList());
-    BrokenInvariant.check(points.size() == measure.getRadiiCount(), Invariant.SEAL_BROKEN);
+  private BankReply.Builder measure(Run run, Inquiries inquiries, RunKey key) {
+    BrokenInvariant.check(inquiries.getInquiriesCount() == 1, Invariant.SEAL_BROKEN);
+    Inquiry inquiry = inquiries.getInquiries(0);
+    List<double[]> points = key.values(inquiry.getSealed());
+    BrokenInvariant.check(points.size() == inquiry.getRadiiCount(), Invariant.SEAL_BROKEN);
     points.forEach(point -> run.prints.add(CandidateLog.print(point)));
     int charged = Math.max(points.size(), run.prints.size());
     if (charged > run.question.getTop()) {
@@ -162,12 +162,14 @@ public final class BankScorer {
     if (limit.isPresent()) {
       return hopeless("has reached " + limit.get());
     }
-    List<double[]> lists = search(run, points, p -> Codec.square(measure, p));
+    IntToDoubleFunction square = p -> (double) inquiry.getRadii(p) * inquiry.getRadii(p);
+    List<double[]> lists = search(run, points, square);
     List<double[]> within =
         IntStream.range(0, lists.size())
-            .mapToObj(p -> Squares.within(lists.get(p), Codec.square(measure, p), run.view.k()))
+            .mapToObj(p -> Squares.within(lists.get(p), square.applyAsDouble(p), run.view.k()))
             .toList();
-    return BankReply.newBuilder().setMeasure(Codec.distances(within, true));
+    return BankReply.newBuilder()
+        .setAnswers(Answers.newBuilder().addAnswers(Codec.distances(within, true)));
   }
 
   private static List<double[]> search(Run run, List<double[]> points, IntToDoubleFunction square) {

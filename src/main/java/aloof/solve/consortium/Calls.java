@@ -13,11 +13,12 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's calls to the banks. Each is repeated until it has exactly one reply, and the run's key
@@ -38,7 +39,7 @@ final class Calls {
 
   private final AtomicLong serial = new AtomicLong();
   private final SerialQueue handovers;
-  private final AtomicReference<@Nullable String> hopeless = new AtomicReference<>();
+  private final NavigableMap<Integer, String> hopeless = new ConcurrentSkipListMap<>();
 
   // Guarded by this.
   private final KeyRelay keys;
@@ -55,9 +56,9 @@ final class Calls {
     handovers = new SerialQueue(scheduler);
   }
 
-  /** Why a bank can't go on, once one has said so. That call has then failed. */
+  /** Why the first of the banks that have said so can't go on. That call has then failed. */
   Optional<String> hopeless() {
-    return Optional.ofNullable(hopeless.get());
+    return Optional.ofNullable(hopeless.firstEntry()).map(Map.Entry::getValue);
   }
 
   /** The banks that owe a reply. */
@@ -152,7 +153,7 @@ final class Calls {
       return Optional.empty();
     }
     if (!reply.getHopeless().isEmpty()) {
-      hopeless.compareAndSet(null, reply.getHopeless());
+      hopeless.putIfAbsent(bank, reply.getHopeless());
       throw new Unavailable("A bank can't go on.");
     }
     return Optional.of(reply);

@@ -5,61 +5,57 @@ import aloof.model.Refusal;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
+import aloof.proto.Advance;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Disclose;
-import aloof.proto.DiscloseReply;
-import aloof.proto.KeyRequest;
-import aloof.proto.Measure;
-import aloof.proto.News;
+import aloof.proto.Batch;
+import aloof.proto.Begin;
+import aloof.proto.BeginReply;
+import aloof.proto.Distances;
+import aloof.proto.Inquiries;
+import aloof.proto.Inquiry;
+import aloof.proto.Invariant;
 import aloof.proto.Progress;
 import aloof.proto.Question;
-import aloof.proto.Survey;
+import aloof.proto.Wave;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
-import com.google.common.collect.Streams;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The coordinator's side of a run that scores some records of one bank. Nothing is ranked, so it
- * takes three steps: all banks count their records, the owner sends its own with their neighbors at
- * home, and the others measure them. Each step is safe to repeat, and nothing is stored.
+ * The coordinator's side of a run that scores some records of one bank. Nothing is ranked, so it is
+ * one wave of one batch: all banks count their records, the owner sends its own with their
+ * neighbors at home, and the others search for them. Each step is safe to repeat, and nothing is
+ * stored.
  */
 public final class ScoreSolver {
   private static final Duration POLL = Duration.ofMillis(200);
 
-  private static final class Stop extends RuntimeException {
-    final Outcome outcome;
-
-    Stop(Outcome outcome) {
-      super("stopped", null, false, false);
-      this.outcome = outcome;
-    }
-  }
-
   private final Question question;
-  private final String owner;
-  private final Banks banks;
+  private final int k;
+  private final int owner;
   private final RunKeeper keeper;
-  private final Scheduler scheduler;
-  private final long attempt;
+  private final RunScheduler scheduler;
+  private final Banks banks;
   private final Progress.Builder progress = Progress.newBuilder();
-  private long serial;
 
   public ScoreSolver(
       Question question, String owner, Banks banks, RunKeeper keeper, Scheduler scheduler) {
     this.question = question;
-    this.owner = owner;
+    this.owner = banks.names().indexOf(owner);
     this.banks = banks;
     this.keeper = keeper;
-    this.scheduler = scheduler;
-    attempt = scheduler.randomLong();
+    this.scheduler = new RunScheduler(scheduler);
+    k = question.getNeighbors();
   }
 
   /**
@@ -69,109 +65,89 @@ public final class ScoreSolver {
   public Outcome solve() {
     try {
       while (true) {
-        List<String> names = banks.names();
-        KeyRelay keys = new KeyRelay(names.size(), names.indexOf(owner));
-        count(keys);
-        // A gateway that has taken over since the count lacks the key, and all begins again.
-        Optional<List<Double>> scores = score(disclose(keys), keys);
-        if (scores.isPresent()) {
-          return new Outcome.Scored(scores.get());
+        Calls calls = new Calls(question, banks, keeper.clock(), scheduler);
+        try {
+          count(calls);
+          return new Outcome.Scored(score(calls, batch(calls)));
+        } catch (Unavailable _) {
+          Optional<String> hopeless = calls.hopeless();
+          // After the count, records may have left, which a refusal would deny.
+          if (hopeless.isPresent() && progress.getRound() == 0) {
+            throw new Refusal(hopeless.get());
+          }
+          if (hopeless.isPresent() || keeper.stopped()) {
+            return hopeless
+                .<Outcome>map(Outcome.OutOfReach::new)
+                .orElseGet(() -> new Outcome.Stopped(calls.awaited()));
+          }
+          // No gateway that had the run's key is left, so all begins again.
         }
       }
-    } catch (Stop stop) {
-      return stop.outcome;
+    } finally {
+      scheduler.end();
     }
   }
 
   /** Nothing leaves before every bank has answered. */
-  private void count(KeyRelay keys) {
-    var survey = BankRequest.newBuilder().setSurvey(Survey.getDefaultInstance());
-    List<BankReply> replies = ask(banks.names(), survey, keys::request);
-    for (int b = 0; b < replies.size(); b++) {
-      keys.hear(b, keys.request(b), replies.get(b).getKeys());
-    }
-    long records = replies.stream().mapToLong(reply -> reply.getSurvey().getRecords()).sum();
-    Score.requireNeighbors(records, question.getNeighbors());
-    long older = replies.stream().mapToLong(reply -> reply.getSurvey().getNeighborhood()).sum();
-    Neighborhood.of(question).require(older, question.getNeighbors());
+  private void count(Calls calls) {
+    List<BeginReply> counts =
+        Lists.transform(
+            ask(calls, _ -> true, BankRequest.newBuilder().setBegin(Begin.newBuilder())),
+            BankReply::getBegin);
+    long records = counts.stream().mapToLong(BeginReply::getRecords).sum();
+    Score.requireNeighbors(records, k);
+    Neighborhood.of(question)
+        .require(counts.stream().mapToLong(BeginReply::getNeighborhood).sum(), k);
     keeper.report(progress.setRecords(records).setRound(1).build());
   }
 
-  /** The owner makes the key in the same step. */
-  private DiscloseReply disclose(KeyRelay keys) {
-    KeyRelay.Handover founding = keys.due().orElseThrow();
-    var all =
-        BankRequest.newBuilder().setDisclose(Disclose.newBuilder().setCount(question.getTop()));
-    BankReply own = ask(List.of(owner), all, _ -> founding.request()).getFirst();
-    keys.finish(founding, own.getKeys());
-    if (own.getDisclose().getTokensCount() == 0) {
+  private Batch batch(Calls calls) {
+    var all = Advance.newBuilder().setWave(Wave.newBuilder().setMost(question.getTop()));
+    Batch batch =
+        ask(calls, bank -> bank == owner, BankRequest.newBuilder().setAdvance(all))
+            .getFirst()
+            .getAdvance()
+            .getBatch();
+    if (batch.getTokensCount() == 0) {
       throw new Refusal(Score.NO_RECORD);
     }
-    return own.getDisclose();
+    return batch;
   }
 
-  private Optional<List<Double>> score(DiscloseReply own, KeyRelay keys) {
-    int k = question.getNeighbors();
+  private List<Double> score(Calls calls, Batch batch) {
     double[][] lists =
-        Codec.lists(own.getNeighbors(), own.getTokensCount(), true).toArray(double[][]::new);
-    var measure = Measure.newBuilder();
-    own.getSealedList().forEach(batch -> measure.addSealed(batch.toBuilder().clearPrints()));
-    Arrays.stream(lists).forEach(list -> measure.addRadii(Codec.upper(Squares.radius(list, k))));
-    List<String> others = banks.names().stream().filter(bank -> !bank.equals(owner)).toList();
+        Codec.lists(batch.getHome(), batch.getTokensCount(), true).toArray(double[][]::new);
+    var inquiry = Inquiry.newBuilder().setSealed(batch.getSealed()).setExhaustive(true);
+    Arrays.stream(lists).forEach(list -> inquiry.addRadii(Codec.upper(Squares.radius(list, k))));
     keeper.report(
-        progress.setCopies(keeper.copies() + (long) lists.length * others.size()).build());
-    for (BankReply reply :
-        ask(others, BankRequest.newBuilder().setMeasure(measure), keys::request)) {
-      if (reply.getKeys().hasLacking()) {
-        return Optional.empty();
-      }
-      List<double[]> found = Codec.lists(reply.getMeasure(), lists.length, true);
-      Arrays.setAll(lists, r -> Squares.merge(lists[r], found.get(r), k));
+        progress.setCopies(keeper.copies() + lists.length * (calls.names.size() - 1L)).build());
+    var step = BankRequest.newBuilder().setInquire(Inquiries.newBuilder().addInquiries(inquiry));
+    for (BankReply reply : ask(calls, bank -> bank != owner, step)) {
+      List<Distances> found = reply.getAnswers().getAnswersList();
+      BrokenInvariant.check(found.size() == 1, Invariant.ANSWER_MISMATCHED);
+      Codec.mergeInto(lists, found, k, true);
     }
-    return Optional.of(Arrays.stream(lists).map(list -> Score.of(list, k)).toList());
+    return Arrays.stream(lists).map(list -> Score.of(list, k)).toList();
   }
 
-  /** {@code keys} goes by a bank's number among all. */
-  private List<BankReply> ask(
-      List<String> names, BankRequest.Builder step, IntFunction<KeyRequest> keys) {
-    step.setQuestion(question).setSerial(++serial).setNews(News.newBuilder().setAttempt(attempt));
-    List<String> all = banks.names();
-    List<BankRequest> requests =
-        names.stream().map(bank -> step.setKeys(keys.apply(all.indexOf(bank))).build()).toList();
-    List<CompletableFuture<BankReply>> calls =
-        Streams.zip(names.stream(), requests.stream(), banks::call).toList();
-    return IntStream.range(0, names.size())
-        .mapToObj(b -> insist(names.get(b), requests.get(b), calls.get(b)))
+  /** They are asked at once and heard in order, so the same bank's refusal always ends the run. */
+  private List<BankReply> ask(Calls calls, IntPredicate chosen, BankRequest.Builder step) {
+    BankRequest request = step.build();
+    return IntStream.range(0, calls.names.size())
+        .filter(chosen)
+        .mapToObj(bank -> scheduler.fork("ask a bank", () -> calls.ask(bank, request.toBuilder())))
+        .toList()
+        .stream()
+        .map(this::await)
         .toList();
   }
 
-  private BankReply insist(String bank, BankRequest request, CompletableFuture<BankReply> first) {
-    CompletableFuture<BankReply> call = first;
-    while (!keeper.stopped()) {
-      try {
-        if (scheduler.await(call, POLL)) {
-          return checked(bank, scheduler.join(call));
-        }
-      } catch (Unavailable _) {
-        scheduler.sleep(POLL);
-        call = banks.call(bank, request);
+  private BankReply await(CompletableFuture<BankReply> reply) {
+    do {
+      if (keeper.stopped()) {
+        throw new Unavailable("The run has stopped.");
       }
-    }
-    throw new Stop(new Outcome.Stopped(List.of(bank)));
-  }
-
-  private BankReply checked(String bank, BankReply reply) {
-    if (!reply.getBank().equals(bank)
-        || reply.getAttempt() != attempt
-        || reply.getSerial() != serial) {
-      throw new Unavailable("The reply is to another request.");
-    }
-    if (!reply.getHopeless().isEmpty()) {
-      // After the first survey, records may have left, which a refusal would deny.
-      throw serial == 1
-          ? new Refusal(reply.getHopeless())
-          : new Stop(new Outcome.OutOfReach(reply.getHopeless()));
-    }
-    return reply;
+    } while (!scheduler.await(reply, POLL));
+    return scheduler.join(reply);
   }
 }
