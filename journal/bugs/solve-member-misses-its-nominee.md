@@ -8,4 +8,4 @@ Open. **Found by** a model, by [measuring](../dropping-candidates.md#members-tha
 
 **Why it stays** The widest rule that was measured still missed one of 100,000, and took two to three times as long for distant strangers. An exact search was not tried.
 
-**Test** `RegionSearchTest.norDoesOneInHundredsOfThousands`, which is expected to fail.
+**Test** `NearPointsTest.norDoesOneInHundredsOfThousands`, which is expected to fail.

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.Batch;
 import aloof.proto.Question;
+import aloof.solve.shard.Spread;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
+import aloof.task.ThreadScheduler;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.List;
@@ -43,5 +45,32 @@ class LargeBankInWavesTest {
           assertEquals(result.disclosed(), sent.get(Batch.Purpose.PROBE).size());
           assertTrue(sent.get(Batch.Purpose.SCORE).size() < result.disclosed());
         });
+  }
+
+  @Test
+  void nodesThatDieBetweenRungsAreCountedOnceThroughTheirStandIns() {
+    try (var threads = new ThreadScheduler(1)) {
+      var consortium = new MemoryConsortium(Generator.SCHEMA, 1, 30, threads);
+      consortium.cap = Long.MAX_VALUE;
+      consortium.generate(new Generator(Workload.UNIFORM, 3, 9000, 1, false));
+      var question = Question.newBuilder().setTop(1000).setNeighbors(10).setCold(true);
+      var truth = consortium.run(question.clone().setMethod(Question.Method.CLASSIC)).list();
+
+      // Only a record that has had a probe brings a radius to the next.
+      consortium.watcher =
+          (_, request) -> {
+            synchronized (consortium.down) {
+              if (request.getSpanCount() > 0
+                  && request.getSpan(0).getNumber() % 5 == 0
+                  && Spread.isProbe(request)
+                  && Double.isFinite(request.getSearch().getSquares(0))
+                  && consortium.down.size() < 4) {
+                consortium.down.add(Integer.toString(request.getSpan(0).getNumber()));
+              }
+            }
+          };
+      assertEquals(truth, consortium.run(question).list());
+      assertEquals(4, consortium.down.size(), "nodes that died on a later rung");
+    }
   }
 }

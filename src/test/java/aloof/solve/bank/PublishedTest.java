@@ -6,14 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.EntryMessage;
 import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.ThreadScheduler;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -48,14 +52,7 @@ class PublishedTest {
 
   @AutoClose private final ThreadScheduler threads = new ThreadScheduler(1);
 
-  private final Published published =
-      new Published(
-          BankView.of(
-              "bank",
-              Schema.numbered(1, false),
-              Question.newBuilder().setNeighbors(2).build(),
-              new NoMachines(),
-              new RunScheduler(threads)));
+  private final Published published = new Published(view(1, 2));
 
   /** At 0, with its neighbors at home 10 away. */
   private final Contender record = new Contender(new Bounded(RecordId.of(1), new double[1], 20));
@@ -63,6 +60,15 @@ class PublishedTest {
   PublishedTest() {
     record.home = new double[] {100, 100};
     published.follow(1);
+  }
+
+  private BankView view(int features, int neighbors) {
+    return BankView.of(
+        "bank",
+        Schema.numbered(features, false),
+        Question.newBuilder().setNeighbors(neighbors).build(),
+        new NoMachines(),
+        new RunScheduler(threads));
   }
 
   /** Its verdict is too high to bound anything. */
@@ -95,5 +101,27 @@ class PublishedTest {
   void theBanksOwnCandidateIsNoFurtherNeighbor() {
     show(1, 0, 1);
     assertEquals(20, record.bound);
+  }
+
+  @Test
+  void aRecordMeetsAndCitesTheNewestOnceTheOldestAreDropped() {
+    // The wider they are, the shorter a window.
+    int features = 1024;
+    BankView view = view(features, 1);
+    view.cutoff().raise(EntryMessage.newBuilder().setScore(5).build());
+    Published wide = new Published(view);
+    wide.follow(1);
+    DoubleFunction<double[]> at = first -> Arrays.copyOf(new double[] {first}, features);
+    wide.add(new Published.Shown(1, 11, at.apply(1), 50));
+    double[] far = at.apply(100);
+    for (int c = 0; c < CandidateLog.window(features) + 300; c++) {
+      wide.add(new Published.Shown(1, 100 + c, far, 50));
+      wide.catchUp();
+    }
+    wide.add(new Published.Shown(1, 33, at.apply(2), 50));
+    var open = new Contender(new Bounded(RecordId.of(1), at.apply(0), 10));
+    wide.meet(List.of(open));
+    assertEquals(2, open.bound, 1e-9);
+    assertEquals(List.of(33L), wide.cite(List.of(open)).getFirst().getHandlesList());
   }
 }

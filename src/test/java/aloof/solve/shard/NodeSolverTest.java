@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.search.Search;
 import aloof.index.store.IndexStore;
 import aloof.model.LiveRows;
 import aloof.model.Neighborhood;
@@ -14,15 +15,18 @@ import aloof.model.Unavailable;
 import aloof.proto.NodeRelay;
 import aloof.proto.Question;
 import aloof.proto.Refine;
+import aloof.proto.SearchKind;
 import aloof.proto.ShardLift;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardPull;
+import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.rpc.Network;
 import aloof.solve.MemoryRows;
 import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.region.Region;
@@ -89,31 +93,31 @@ class NodeSolverTest {
         }
       };
 
+  private final NodeSolver.Parts parts =
+      new NodeSolver.Parts(
+          "node",
+          (_, partitions, _) -> List.of(rows("piece " + partitions)),
+          IndexStore.inMemory(scheduler),
+          ProofStore.inMemory(scheduler),
+          (_, _) -> CompletableFuture.completedFuture(ShardReply.getDefaultInstance()),
+          MeasuredPlanner::new);
+
   private final NodeSolver node =
-      new NodeSolver(
-          new NodeSolver.Parts(
-              "node",
-              (_, partitions, _) -> List.of(rows("piece " + partitions)),
-              IndexStore.inMemory(scheduler),
-              ProofStore.inMemory(scheduler),
-              (_, _) -> CompletableFuture.failedFuture(new Unavailable("It has no peers.")),
-              MeasuredPlanner::new),
-          RECORDS * (4 * K + 20) * 3L / 2,
-          0,
-          watched);
+      new NodeSolver(parts, RECORDS * (4 * K + 20) * 3L / 2, 0, watched);
 
   /** On the schedule's shard, the neighbors that its run keeps make the others smaller. */
   private int asideShard = 1;
 
   private int features = 1;
+  private int records = RECORDS;
 
   private LiveRows rows(String name) {
     return new LiveRows(
         MemoryRows.of(
             name,
             features,
-            LongStream.range(0, RECORDS).toArray(),
-            IntStream.range(0, RECORDS * features).asDoubleStream().toArray()),
+            LongStream.range(0, records).toArray(),
+            IntStream.range(0, records * features).asDoubleStream().toArray()),
         new BitSet());
   }
 
@@ -281,23 +285,43 @@ class NodeSolverTest {
         });
     ShardRequest.Builder request = request(1);
     request.getQuestionBuilder().setMethod(Question.Method.LADDER);
-    NodeRelay.Builder relay = request.getRelayBuilder().addNodes("node").addNodes("other");
-    relay
-        .getNewsBuilder()
-        .addHandles(0)
-        .addGroups(false)
-        .addFresh(true)
-        .getPointsBuilder()
-        .addNarrow(1);
-    relay.getMeasureBuilder().getKindBuilder().setNeighbors(K);
-    relay.getMeasureBuilder().getMeasureBuilder().addCandidates(0).addRadii(RECORDS);
-    relay.getRosterBuilder().addMembersBuilder().setNode("node").addPartitions(0);
-    assertTrue(node.handle(request.build()).hasFailedCall());
+    request.setSearch(
+        Codec.search(
+            List.of(new Search.Query(new double[1], RECORDS)),
+            SearchKind.newBuilder().setNeighbors(K).setCells(1).build()));
+    // A probe goes on without the fork's own section once two others have answered.
+    List<String> holders = List.of("node", "well", "well");
+    for (int section = 0; section < holders.size(); section++) {
+      request
+          .addSpanBuilder()
+          .setNumber(section)
+          .addHoldersBuilder()
+          .setNode(holders.get(section))
+          .addPartitions(section);
+    }
+    assertEquals(List.of(0), node.handle(request.build()).getMissedList());
     assertTrue(scheduler.await(computing, PATIENCE));
 
     skipped = Duration.ofHours(1);
     peek(2, 1, 1);
     dropped.complete(null);
-    assertThrows(Unavailable.class, () -> scheduler.join(forks.get("own step")));
+    // Its section is missed only if it has stopped, and not searched.
+    ShardReply own = (ShardReply) scheduler.join(forks.get("own step"));
+    assertEquals(List.of(0), own.getMissedList());
+  }
+
+  @Test
+  void aLiftLeavesRoomForTheDistancesOfItsRecords() {
+    int neighbors = 1000;
+    records = 9000;
+    ShardRequest.Builder request =
+        request(1).addPartitions(0).setLift(ShardLift.newBuilder().setBeam(4 * records));
+    request.getQuestionBuilder().setMethod(Question.Method.LADDER).setNeighbors(neighbors);
+    ShardReply reply = new NodeSolver(parts, scheduler).handle(request.build());
+    assertEquals(records, reply.getLifted().getHanded());
+    long sent = reply.getItems().getIdsCount();
+    assertTrue(sent > 0);
+    // Each may bring its nearest, and those that it cites.
+    assertTrue(2 * sent * neighbors * Float.BYTES < Network.MAX_MESSAGE_BYTES, sent + " records");
   }
 }
