@@ -28,6 +28,9 @@ public interface Kernel {
   /** Points in a block of {@link #exactSquares}. */
   int EXACT_WIDTH = 2 * BlockLayout.WIDTH;
 
+  /** Points in a tile of {@link #anyNear}. */
+  int NEAR_WIDTH = 8 * BlockLayout.LANES;
+
   /**
    * Writes {@code (raw - origin) * unit} for each of {@code count} rows, from row {@code at} on.
    * Past a row's last feature it writes zeros, whatever follows that row in {@code raw}.
@@ -245,4 +248,14 @@ public interface Kernel {
    * points held column-major.
    */
   void exactSquares(double[] columns, double[] point, double[] out);
+
+  /**
+   * Whether a point's squared distance to any of {@link #NEAR_WIDTH} column-major points is under a
+   * positive limit. If so, it writes them all. It gives up as soon as every sum has reached the
+   * limit.
+   *
+   * @param steps for each feature, in any order: where its column starts, and the point's float
+   *     bits
+   */
+  boolean anyNear(float[] columns, int[] steps, int from, int to, float limit, float[] out);
 }

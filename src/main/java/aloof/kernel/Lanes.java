@@ -72,6 +72,11 @@ final class Lanes {
             .convert(VectorOperators.I2F, 0);
   }
 
+  /** The bits of the lesser of floats that aren't negative. */
+  static IntVector lesser(FloatVector one, FloatVector other) {
+    return one.reinterpretAsInts().min(other.reinterpretAsInts());
+  }
+
   /** The low 16 bits of each. */
   static IntVector both(IntVector low, IntVector high) {
     return low.and(0xffff).or(high.lanewise(VectorOperators.LSHL, 16));

@@ -437,4 +437,19 @@ final class PlainKernel implements Kernel {
       out[i] = Score.squaredDistance(other, point);
     }
   }
+
+  @Override
+  public boolean anyNear(float[] columns, int[] steps, int from, int to, float limit, float[] out) {
+    boolean any = false;
+    for (int i = 0; i < NEAR_WIDTH; i++) {
+      float sum = 0;
+      for (int s = from; s < to; s += 2) {
+        float gap = columns[steps[s] + i] - Float.intBitsToFloat(steps[s + 1]);
+        sum += gap * gap;
+      }
+      out[i] = sum;
+      any |= sum < limit;
+    }
+    return any;
+  }
 }

@@ -11,6 +11,7 @@ import static aloof.kernel.Lanes.both;
 import static aloof.kernel.Lanes.code;
 import static aloof.kernel.Lanes.gap;
 import static aloof.kernel.Lanes.keep;
+import static aloof.kernel.Lanes.lesser;
 import static aloof.kernel.Lanes.level;
 import static aloof.kernel.Lanes.load;
 import static aloof.kernel.Lanes.norms;
@@ -824,5 +825,49 @@ final class VectorKernel implements Kernel {
       s2.intoArray(out, i + 2 * lanes);
       s3.intoArray(out, i + 3 * lanes);
     }
+  }
+
+  @Override
+  public boolean anyNear(float[] columns, int[] steps, int from, int to, float limit, float[] out) {
+    FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
+    FloatVector s4 = s0, s5 = s0, s6 = s0, s7 = s0;
+    IntVector limits = IntVector.broadcast(I, Float.floatToRawIntBits(limit));
+    for (int s = from; s < to; s += 2) {
+      int at = steps[s];
+      FloatVector q = IntVector.broadcast(I, steps[s + 1]).reinterpretAsFloats();
+      FloatVector gap = load(columns, at).sub(q);
+      s0 = gap.fma(gap, s0);
+      gap = load(columns, at + LANES).sub(q);
+      s1 = gap.fma(gap, s1);
+      gap = load(columns, at + 2 * LANES).sub(q);
+      s2 = gap.fma(gap, s2);
+      gap = load(columns, at + 3 * LANES).sub(q);
+      s3 = gap.fma(gap, s3);
+      gap = load(columns, at + 4 * LANES).sub(q);
+      s4 = gap.fma(gap, s4);
+      gap = load(columns, at + 5 * LANES).sub(q);
+      s5 = gap.fma(gap, s5);
+      gap = load(columns, at + 6 * LANES).sub(q);
+      s6 = gap.fma(gap, s6);
+      gap = load(columns, at + 7 * LANES).sub(q);
+      s7 = gap.fma(gap, s7);
+      // After the last feature, and every second one before it.
+      if ((to - s & 2) != 0) {
+        IntVector least =
+            lesser(s0, s1).min(lesser(s2, s3)).min(lesser(s4, s5).min(lesser(s6, s7)));
+        if (!least.lt(limits).anyTrue()) {
+          return false;
+        }
+      }
+    }
+    s0.intoArray(out, 0);
+    s1.intoArray(out, LANES);
+    s2.intoArray(out, 2 * LANES);
+    s3.intoArray(out, 3 * LANES);
+    s4.intoArray(out, 4 * LANES);
+    s5.intoArray(out, 5 * LANES);
+    s6.intoArray(out, 6 * LANES);
+    s7.intoArray(out, 7 * LANES);
+    return true;
   }
 }

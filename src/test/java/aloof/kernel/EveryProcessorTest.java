@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.index.search.FringeTest;
 import aloof.solve.DeadRowsTest;
+import aloof.solve.shard.CarouselTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,5 +59,6 @@ class EveryProcessorTest {
       new DeadRowsTest().boundsHoldAndSearchesAreExact(features);
     }
     new FringeTest().eachRecordIsFoundOnceInEverySnapshot(11);
+    new CarouselTest().findsWhatABruteForceDoes(7, 1e6, 1);
   }
 }

@@ -60,6 +60,7 @@ final class NodeRun {
   private final Nodes nodes;
   private final Spread spread;
   private final Repeats repeats;
+  private final PlainScan scan;
   private final Planner planner;
   private final Heap heap;
   private final Marks marks;
@@ -88,6 +89,7 @@ final class NodeRun {
     this.nodes = nodes;
     spread = new Spread(nodes, scheduler);
     repeats = new Repeats(scheduler);
+    scan = new PlainScan(schema, scheduler);
     planner = parts.planners().get();
     this.scheduler = scheduler;
   }
@@ -124,13 +126,7 @@ final class NodeRun {
       return marks.during(
           request.getQuestion().getRun(),
           Phase.SEARCHES,
-          () ->
-              PlainScan.handle(
-                  request,
-                  new Listable(
-                      request, request.getPartitionsList(), parts.holdings(), schema, scheduler),
-                  schema,
-                  scheduler));
+          () -> repeats.answer(request, () -> scan.handle(request, parts.holdings())));
     }
     if (request.hasPrepare() && !isPreparable(request)) {
       return ShardReply.getDefaultInstance();

@@ -102,14 +102,15 @@ public final class SearchNight {
       left -= climber.climb(0, 0, 256).length;
     }
     return new ArrayWriter()
-        .doubles(near.stream().mapToDouble(list -> list[K - 1]).toArray())
+        .doubles(near.stream().mapToDouble(list -> list[list.length - 1]).toArray())
         .doubles(near.stream().mapToDouble(SearchNight::dimension).toArray())
         .doubles(new double[] {climber.rest()})
         .bytes();
   }
 
   private static double dimension(double[] near) {
-    return (K - 2) / Arrays.stream(near).map(square -> Math.log(near[K - 1] / square) / 2).sum();
+    double last = near[near.length - 1];
+    return (near.length - 2) / Arrays.stream(near).map(square -> Math.log(last / square) / 2).sum();
   }
 
   private ShardProofs proofs() {
@@ -130,6 +131,8 @@ public final class SearchNight {
     List<Query> abroad = queries(1, 70_000, _ -> 64);
     List<Query> exact = queries(1, 18_000, _ -> 1000);
     search("a bank of 3 at home", queries(10, 2000, _ -> 3), 0, 2000);
+    scan("an audit at home", queries(500, 200, _ -> 0));
+    scan("an audit abroad", queries(1, 6000, _ -> 4));
     for (int batch : new int[] {4000, 250}) {
       double all =
           bounds
@@ -182,6 +185,15 @@ public final class SearchNight {
                     .flatMap(some -> searches.search(kind, some).stream())
                     .mapToLong(answer -> answer.squares().length)
                     .sum()
+                + " found");
+  }
+
+  private void scan(String name, List<Query> queries) {
+    time(
+        name,
+        () ->
+            new Carousel(Generator.SCHEMA.scales(), scheduler)
+                    .search(node.pieces, queries, K).stream().mapToLong(list -> list.length).sum()
                 + " found");
   }
 
