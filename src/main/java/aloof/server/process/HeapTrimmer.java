@@ -2,6 +2,8 @@ package aloof.server.process;
 
 import aloof.chore.Stage;
 import aloof.task.Scheduler;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -41,13 +43,31 @@ public final class HeapTrimmer {
       boolean early = scheduler.nanos() - trimmedAt >= BETWEEN_EARLY_TRIMS.toNanos();
       // G1 frees part of what it has found dead only in its next few pauses.
       live = Math.min(live, usedBytes());
-      long slack = Math.max(leastSlack(stages.get(), live, early), live / 4);
-      if (usedBytes() > Math.max(fromBytes, live + slack)) {
+      if (usedBytes() > Math.max(fromBytes, live + slack(stages.get(), live, early))) {
+        keepFree(live, slack(stages.get().map(_ -> Stage.SOLVING), live, false));
         System.gc();
         live = usedBytes();
         trimmedAt = scheduler.nanos();
       }
     }
+  }
+
+  /**
+   * Has the next collections return all but about so much to the system. By default they keep as
+   * much free as is live, and what a build or one large run has touched would stay for good. Less
+   * than a night's slack would only be faulted in again. G1 grows by these ratios, so it keeps
+   * them.
+   */
+  private static void keepFree(long live, long bytes) {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (Boolean.parseBoolean(jvm.getVMOption("UseSerialGC").getValue())) {
+      jvm.setVMOption("MinHeapFreeRatio", "0");
+      jvm.setVMOption("MaxHeapFreeRatio", Long.toString(Math.min(50, 100 * bytes / (live + bytes))));
+    }
+  }
+
+  private static long slack(Optional<Stage> stage, long live, boolean early) {
+    return Math.max(leastSlack(stage, live, early), live / 4);
   }
 
   private static long leastSlack(Optional<Stage> stage, long live, boolean early) {
