@@ -111,6 +111,7 @@ class SlowAndLostNodesTest {
           var _ = night.run();
           var _ = night.run();
           assertTrue(night.sharedAnExactSearch());
+          assertFalse(night.requests.getFirst().hasPrepare(), "the own indexes open first");
           var _ = night.run(Question.newBuilder().setCold(true));
           // Only a lent probe leaves no room for the record itself.
           assertTrue(

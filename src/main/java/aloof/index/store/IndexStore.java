@@ -17,6 +17,8 @@ import aloof.task.SerialQueue;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,15 @@ public final class IndexStore {
 
   /** All but a build for a run take one in so many parts of the heap's room. */
   private static final int HEAP_PARTS = 4;
+
+  /**
+   * The share of the memory that a run's indexes can have, beside the heap and the rows that it
+   * reads. In 4 GiB, 43% stayed in memory and 45% did not: journal/what-a-node-holds.md.
+   */
+  private static final double SEARCHED_SHARE = 0.44;
+
+  /** The partitions that every run asks for, if the {@link Indexer} has said so. */
+  volatile List<Integer> own = List.of();
 
   private final @Nullable IndexFolder folder;
   private final Memory memory;
@@ -121,13 +132,20 @@ public final class IndexStore {
     return kept != null && kept.serves(schema) && kept.base().isSound();
   }
 
-  /** Whether the memory can hold what it keeps of these lists of partitions. */
+  /**
+   * Whether a run can search what it keeps of these lists of partitions without paging. The node's
+   * own counts too, since a call for help may overtake the run's first call for that.
+   */
   public boolean fitTogether(Set<List<Integer>> shards) {
-    return fits(
-        shards.stream()
-            .flatMap(partitions -> Stream.ofNullable(slot(partitions).kept()))
-            .mapToLong(kept -> kept.base().bytes())
-            .sum());
+    var all = Maps.filterKeys(slots(), key -> key.equals(own) || shards.contains(key));
+    return bytes(all.values()) <= SEARCHED_SHARE * memory.total();
+  }
+
+  private static long bytes(Collection<Slot> some) {
+    return some.stream()
+        .flatMap(slot -> Stream.ofNullable(slot.kept()))
+        .mapToLong(kept -> kept.base().bytes())
+        .sum();
   }
 
   /** The same for a run beside the schedule, which displaces nothing that the night leans on. */
@@ -350,14 +368,13 @@ public final class IndexStore {
     }
   }
 
-  /** Takes a stand-in's index out of memory, unless all indexes together fit half of that. */
-  void release(Base base) {
-    long bytes =
-        slots().values().stream()
-            .flatMap(slot -> Stream.ofNullable(slot.kept()))
-            .mapToLong(kept -> kept.base().bytes())
-            .sum();
-    if (!fits(bytes)) {
+  /**
+   * Takes a stand-in's index out of memory, with what its searches have left on the heap, unless
+   * all indexes together fit half of the memory.
+   */
+  void release(Slot slot, Base base) {
+    if (!fits(bytes(slots().values())) && slot.replace(base, base)) {
+      base.fringe().set(null);
       FileBlocks.of(base.segments()).forEach(FileBlocks::release);
     }
   }

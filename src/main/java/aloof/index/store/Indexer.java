@@ -48,7 +48,6 @@ public final class Indexer {
   private final Map<List<Integer>, Upkeep> upkeeps = new HashMap<>();
   private Stock stock = new Stock(Set.of(), Map.of());
   private final Deadline collections;
-  private List<Integer> own = List.of();
   private long collectedAt;
   private long tendedAt;
 
@@ -141,6 +140,7 @@ public final class Indexer {
    * may still ask for the old list.
    */
   private void followOwn(List<List<Integer>> wanted) {
+    List<Integer> own = store.own;
     if (wanted.isEmpty() || wanted.getFirst().equals(own) || node.stage().inRun()) {
       return;
     }
@@ -148,7 +148,7 @@ public final class Indexer {
       store.inherit(store.slot(wanted.getFirst()), store.slot(own));
       upkeeps.remove(wanted.getFirst());
     }
-    own = wanted.getFirst();
+    store.own = wanted.getFirst();
   }
 
   private Upkeep upkeep(List<Integer> partitions) {

@@ -38,6 +38,10 @@ final class Slot {
       return schema.equals(other.digest());
     }
 
+    boolean wasSearched() {
+      return last != null || base.fringe().get() != null;
+    }
+
     Kept with(Base next) {
       return new Kept(next, schema, null, position, builtIn);
     }

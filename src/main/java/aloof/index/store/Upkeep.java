@@ -271,19 +271,19 @@ final class Upkeep {
             && isUntidy()
             && mayTidy.getAsBoolean()
             && (pressing || calm || hasWaited(tidyAt, PATIENCE));
-    if (slot.isStored() && !tidying) {
-      return;
+    boolean due = !slot.isStored() || tidying;
+    if (due) {
+      preloaded = false;
+      saver.save(yielding(() -> isBusy() && !deadline.admits()));
     }
-    preloaded = false;
-    saver.save(yielding(() -> isBusy() && !deadline.admits()));
     if (tidying) {
       BooleanSupplier inTheWay = () -> !mayTidy.getAsBoolean();
       refresh(false, false, false, inTheWay)
           .ifPresent(newest -> tidy(newest, own && !pressing, inTheWay));
     }
     Slot.Kept kept = slot.kept();
-    if (!own && kept != null && !node.stage().inRun()) {
-      store.release(kept.base());
+    if (!own && kept != null && (due || kept.wasSearched()) && !node.stage().inRun()) {
+      store.release(slot, kept.base());
     }
   }
 

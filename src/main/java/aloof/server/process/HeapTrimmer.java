@@ -62,7 +62,8 @@ public final class HeapTrimmer {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (Boolean.parseBoolean(jvm.getVMOption("UseSerialGC").getValue())) {
       jvm.setVMOption("MinHeapFreeRatio", "0");
-      jvm.setVMOption("MaxHeapFreeRatio", Long.toString(Math.min(50, 100 * bytes / (live + bytes))));
+      jvm.setVMOption(
+          "MaxHeapFreeRatio", Long.toString(Math.min(50, 100 * bytes / (live + bytes))));
     }
   }
 

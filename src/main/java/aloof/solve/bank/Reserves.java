@@ -64,12 +64,21 @@ final class Reserves implements Shards.Relief {
   private final Map<Integer, Integer> returns = new HashMap<>();
   private final Set<Integer> admitted = new HashSet<>();
   private long lookedAt;
+  private boolean opened;
 
   Reserves(BankView view, Laggards laggards, Silence silence) {
     this.view = view;
     this.laggards = laggards;
     this.silence = silence;
     lookedAt = view.scheduler().nanos() - BETWEEN_LOOKS.toNanos();
+  }
+
+  /**
+   * Says that all sections have answered once. Until then every bank waits for each node's own
+   * index, so none opens another for a node that only lags.
+   */
+  synchronized void noteOpened() {
+    opened = true;
   }
 
   @Override
@@ -85,7 +94,7 @@ final class Reserves implements Shards.Relief {
     }
     lookedAt = now;
     silence.listenOn();
-    Set<String> slowest = laggards.slowest(shards.count());
+    Set<String> slowest = opened ? laggards.slowest(shards.count()) : Set.of();
     for (int section = 0; section < shards.count(); section++) {
       String node = shards.first(section).node();
       boolean away = isAway(node);

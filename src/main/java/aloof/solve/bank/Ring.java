@@ -144,6 +144,7 @@ final class Ring {
         }
       }
     }
+    reserves.noteOpened();
     Map<Integer, Long> waits = new HashMap<>();
     all.forEach(replies -> replies.forEach(reply -> waits.putAll(reply.message().getWaitsMap())));
     observe(waits, sections);

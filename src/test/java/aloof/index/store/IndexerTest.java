@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The background's work and the runs that use it, on a simulated disk and clock. */
 class IndexerTest extends SimulatedIndexer {
   private static final int RECORDS = 5000;
+  private static final List<Integer> SECOND = List.of(1);
   private static final Schema RESCALED =
       new Schema(
           IntStream.range(0, Generator.FEATURES)
@@ -51,6 +52,32 @@ class IndexerTest extends SimulatedIndexer {
     node.nextNight();
     restart();
     assertEquals(RECORDS / 100, run());
+  }
+
+  /** A run uses a second index of the own one's size, on a machine of so many of them. */
+  private void useSecond(int indexes) {
+    node.seconds = List.of(SECOND);
+    idle(3);
+    machine = indexes * open().base().bytes();
+    restart();
+    idle(3);
+    Shard second = new Shard(SECOND, node.shard().position(), node.pieces, node.schema);
+    perform(() -> indexer.store().open(second, 9, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "5, true"})
+  void theOwnIndexTakesRoomFromASecondBeforeAnyRunHasAskedForIt(int indexes, boolean fits) {
+    useSecond(indexes);
+    assertEquals(fits, indexer.store().fitTogether(Set.of(SECOND)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "5, true"})
+  void aSecondIndexKeepsWhatARunAddedOnlyIfThereIsRoom(int indexes, boolean keeps) {
+    useSecond(indexes);
+    idle(3);
+    assertEquals(keeps, indexer.store().slot(SECOND).kept().last() != null);
   }
 
   @Test

@@ -47,6 +47,7 @@ final class TestNode implements IndexedNode {
 
   final List<LiveRows> pieces = new ArrayList<>();
   List<Integer> partitions = SHARD;
+  List<List<Integer>> seconds = List.of();
   Schema schema = Generator.SCHEMA;
   Duration sinceRun = Duration.ofDays(1);
   boolean loading;
@@ -216,7 +217,7 @@ final class TestNode implements IndexedNode {
 
   @Override
   public List<List<Integer>> shards() {
-    return List.of(partitions);
+    return Stream.concat(Stream.of(partitions), seconds.stream()).toList();
   }
 
   @Override
