@@ -57,10 +57,14 @@ final class Chooser {
   private final Gate gate;
   private final Forecast forecast;
   private final Shrinkage shrinkage;
+  private final Level aim;
 
   // What the last count has found, in the order of leaving, and the nominees among the ready.
   private List<Contender> counted = List.of();
   private Nominees nominees = new Nominees(List.of(), false, 1);
+
+  /** The last bound of a count that has filled its wave, or 0. */
+  private double depth;
 
   /** Whether the time was short or a count overfilled its wave, long into the run. */
   private boolean doubts;
@@ -82,6 +86,7 @@ final class Chooser {
     top = question.getTop();
     lasting = Reuse.servesAgain(question);
     perBank = question.getPerBank();
+    aim = new Level(perBank);
     k = view.k();
   }
 
@@ -144,11 +149,10 @@ final class Chooser {
             ? wave.getUsualOwnCutoff()
             : Doubles.max(
                 wave.getUsualOwnCutoff(),
-                Level.of(perBank, round, expected(wave).reaching()),
+                aim.of(round, expected(wave).reaching()),
                 lasting
                     ? 0
-                    : Level.least(
-                        perBank,
+                    : aim.least(
                         wave.getRound(),
                         contenders.left.stream()
                             .filter(one -> one.exact)
@@ -217,6 +221,7 @@ final class Chooser {
             .stream()
             .filter(allowed)
             .toList();
+    depth = ready.size() < wanted ? 0 : ready.getLast().bound;
     int left = contenders.left.size();
     forecast.observe(left);
     doubts |=
@@ -248,10 +253,7 @@ final class Chooser {
         .setDoubts(doubts && !forecast.isSafe(left))
         .setLotted(lotted.size())
         .setReady(bounds.toMessage())
-        .setDepth(
-            ready.size() < wanted || wave.hasGroupFloor()
-                ? 0
-                : Offer.blurred(ready.getLast().bound));
+        .setDepth(wave.hasGroupFloor() ? 0 : Offer.blurred(depth));
   }
 
   private Nominees nominees(List<Contender> records, Wave wave) {
@@ -290,6 +292,9 @@ final class Chooser {
     List<Contender> open =
         counted.stream().filter(one -> one.isReady() && !contenders.isSettled(one)).toList();
     double own = ownLevel(wave);
+    aim.note(
+        wave.getRound(),
+        Math.max(own, depth) <= aim.of(wave.getRound(), expected(wave).reaching()));
     long ofOwn =
         wave.getRound() == 0
             ? (long) first(wave)

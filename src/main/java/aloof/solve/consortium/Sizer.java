@@ -45,6 +45,7 @@ final class Sizer {
 
   private final Question question;
   private final Lots lots;
+  private final Level aim;
 
   /**
    * It guides two waves: the banks send part of what they sent then, and nothing under its
@@ -62,6 +63,9 @@ final class Sizer {
   private boolean doubted;
   private int tieWaves;
 
+  /** The places that were empty before the first wave. The last list's ties keep the others. */
+  private int vacant;
+
   /** Whether the last count had groups that go first. */
   private boolean groupsFirst;
 
@@ -69,12 +73,14 @@ final class Sizer {
   private boolean far;
 
   private double level;
+  private double cutoff;
 
   /** No level is under this. */
   private double floor;
 
   Sizer(Question question, int banks) {
     this.question = question;
+    aim = new Level(question.getTop());
     lots = new Lots(banks, question.getTop() + banks * question.getPerBank());
   }
 
@@ -90,13 +96,11 @@ final class Sizer {
 
   Wave.Builder guide(Wave.Builder wave, Standings standings) {
     int missing = question.getTop() - standings.size();
+    cutoff = standings.score();
     floor =
-        Math.max(
-            standings.score(),
-            Reuse.servesAgain(question)
-                ? 0
-                : Level.least(question.getTop(), round, standings.scores()));
+        Math.max(cutoff, Reuse.servesAgain(question) ? 0 : aim.least(round, standings.scores()));
     int top = question.getTop();
+    vacant = round == 0 ? missing : vacant;
     int least = missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
     return lots.guide(wave)
         .setMissing(missing)
@@ -134,6 +138,7 @@ final class Sizer {
             wave.getLevel(),
             Histogram.highestWith(width, all),
             Math.min(NEARLY * depth, Histogram.highestWith(1, all)));
+    aim.note(round, least <= Math.max(cutoff, aim.of(round, expected(counts))));
     far = least > FAR * wave.getLevel() && wave.getLot() == 1 && round > 0;
     double above = Histogram.bound(Histogram.bin(least) + 1);
     double sure = all.applyAsDouble(above);
@@ -142,7 +147,8 @@ final class Sizer {
     lots.count(lotted);
     double room = width - sure;
     if (tied > WIDE_TIE && least > 0 && Histogram.bin(least) == Histogram.bin(wave.getLevel())) {
-      room = Math.min(room, ofTie(question.getTop() - expected(counts).applyAsLong(above)));
+      long places = question.getTop() - expected(counts).applyAsLong(above);
+      room = Math.min(room, ofTie(Math.min(places, vacant)));
     }
     double portion = tied == 0 ? 0 : Math.min(1, room / tied);
     return ready.stream()
@@ -187,7 +193,7 @@ final class Sizer {
 
     return round == 0
         ? usualCutoff()
-        : Doubles.max(floor, usualCutoff(), Level.of(question.getTop(), round, expected(reports)));
+        : Doubles.max(floor, usualCutoff(), aim.of(round, expected(reports)));
   }
 
   /**

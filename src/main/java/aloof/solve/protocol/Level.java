@@ -1,5 +1,6 @@
 package aloof.solve.protocol;
 
+import java.util.BitSet;
 import java.util.function.DoubleToLongFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -24,7 +25,19 @@ public final class Level {
   /** For the noise of so few scores. */
   private static final double MARGIN = 0.98;
 
-  private Level() {}
+  private final int places;
+
+  /** The rounds whose waves have ended over it. They haven't shown that it is too high. */
+  private final BitSet untried = new BitSet();
+
+  public Level(int places) {
+    this.places = places;
+  }
+
+  /** Notes whether a round's wave goes down to it. */
+  public void note(int round, boolean reached) {
+    untried.set(round, isFinal(round) && !reached);
+  }
 
   /** Whether a wave aims at all the places. */
   public static boolean isFinal(int round) {
@@ -33,21 +46,22 @@ public final class Level {
 
   /**
    * At first it is that of a shorter list. Then it is that of one that is longer by the usual error
-   * of a count, and the more so with each round. So it falls under the cut-off once few more scores
-   * are expected to reach that, and holds back nothing in the end.
+   * of a count, and the more so with each wave that has reached it. So it falls under the cut-off
+   * once few more scores are expected to reach that, and holds back nothing in the end.
    *
    * @param expected how many records are expected to reach a score
    */
-  public static double of(int places, int round, DoubleToLongFunction expected) {
-    return Histogram.highestWith(rank(places, round), expected::applyAsLong);
+  public double of(int round, DoubleToLongFunction expected) {
+    return Histogram.highestWith(
+        rank(round - untried.get(0, round).cardinality()), expected::applyAsLong);
   }
 
   /**
    * What the exact scores so far lead up to by themselves, or 0. Expectations are far too low where
    * most bounds collapse, and a level that is 10% low doubles the records that leave.
    */
-  public static double least(int places, int round, DoubleStream scores) {
-    double rank = rank(places, round);
+  public double least(int round, DoubleStream scores) {
+    double rank = rank(round);
     double[] rising = scores.sorted().toArray();
     return IntStream.rangeClosed(Math.ceilDiv(places, 4), Math.min(places, rising.length))
         .filter(_ -> round <= LAST_GUARDED)
@@ -56,7 +70,7 @@ public final class Level {
         .reduce(0, Math::max);
   }
 
-  private static double rank(int places, int round) {
+  private double rank(int round) {
     return isFinal(round)
         ? places + Math.min(places, Math.sqrt(places) * Math.pow(2, round - 2))
         : EARLY * places;
