@@ -200,7 +200,6 @@ class SolverCasesTest {
   }
 
   @Test
-  @KnownBug("waves-forecast-late-in-uneven-banks")
   void endsAHopelessRunEarly() {
     long disclosed = disclosedInAHopelessRun();
     assertTrue(disclosed < 2000, "disclosed " + disclosed + " of 8,000 allowed");

@@ -193,7 +193,7 @@ final class BankWaves extends BankPart {
         order.getWave().getCounting()
             ? Optional.empty()
             : rungs
-                .next(() -> chooser.exactLevel(order.getWave()))
+                .next(() -> showsAll ? 0 : chooser.exactLevel(order.getWave()))
                 .or(
                     () ->
                         keepsakes.next(
@@ -265,7 +265,8 @@ final class BankWaves extends BankPart {
                 order.getGroupFloor(),
                 contenders.left.size() - before,
                 contenders.open().count()));
-    return level;
+    // A forecast takes every verdict over the cut-off for a score.
+    return showsAll ? 0 : level;
   }
 
   private WaveReport end(Wave order, EntryMessage shared) {
