@@ -35,7 +35,7 @@ A guess at the bold one: the rounds held each bank to about twice its share, whi
 | No time | gives up | never | A bank doubted only when a wave was full, which the level prevents. It now also does when its pace can't use the cap in time, from half an ordinary run on. It needed the change above too |
 
 Wrong guesses on `timestamp`: narrower waves alone gave 1,566, and letting the forecast see the groups' centers too gave 1,881. The second stays, since without them it underrates what verdicts settle, and might give up a run that fits.
-Narrow waves are dear, so a bank stops doubting once its sample's open records would all fit its cap and time. [One test](bugs/waves-forecast-late-in-uneven-banks.md) still fails.
+Narrow waves are dear, so a bank stops doubting once its sample's open records would all fit its cap and time. [One test](bugs/waves-forecast-late-in-uneven-banks.md) still failed.
 
 ## Later nights
 
@@ -47,7 +47,7 @@ Narrow waves are dear, so a bank stops doubting once its sample's open records w
 | A rerun may only send its first run's records, and looked for more of those than there were, so all others climbed. The engineer of late records, a model, saw a day's rerun take 75 to 128 s for 2 to 3 | 1,339 records at the gateways after 642 | Under half as many again. Its case of 24 million was not repeated |
 | A small batch went to all banks at once, with its radius from home | 980 distances a candidate in 30 banks | Under 400, since each bank gives twice its expected share |
 
-[A small bank's near misses](bugs/waves-search-exactly-for-near-misses.md) still cost twice the exact searches.
+[A small bank's near misses](bugs/waves-search-exactly-for-near-misses.md) still cost twice the exact searches, until a deep probe came back.
 
 ## Planted bugs
 

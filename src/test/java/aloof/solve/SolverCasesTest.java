@@ -21,7 +21,6 @@ import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
-import aloof.testing.KnownBug;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -158,19 +157,7 @@ class SolverCasesTest {
 
   /** Pooling would take too long, so the same records on small nodes give the list. */
   @Test
-  void aLargeNodeListsWhatSmallOnesDo() {
-    var _ = exactSearchesOnALargeNode();
-  }
-
-  @Test
-  @KnownBug("waves-search-exactly-for-near-misses")
   void aLargeNodeSearchesExactlyForFewNearMisses() {
-    long searched = exactSearchesOnALargeNode();
-    // Searching for each pass's leaders at once takes 360.
-    assertTrue(searched < 250, searched + " exact searches");
-  }
-
-  private static long exactSearchesOnALargeNode() {
     Generator generator = new Generator(Workload.named("gauss"), 5, 700_000, 1, false);
     MemoryConsortium large = new MemoryConsortium(Generator.SCHEMA, 1, 1, SCHEDULER);
     MemoryConsortium small = new MemoryConsortium(Generator.SCHEMA, 1, 3, SCHEDULER);
@@ -180,7 +167,8 @@ class SolverCasesTest {
     large.watcher = (_, request) -> searched.add(exactSearches(request));
     var result = large.run(question(100));
     assertEquals(small.run(question(100)).list(), result.list());
-    return searched.sum();
+    // Searching for each pass's leaders at once takes 360.
+    assertTrue(searched.sum() < 250, searched + " exact searches");
   }
 
   /** Those at home and those for proofs. */
@@ -195,17 +183,7 @@ class SolverCasesTest {
   }
 
   @Test
-  void endsAHopelessRunAndNamesTheFeature() {
-    var _ = disclosedInAHopelessRun();
-  }
-
-  @Test
-  void endsAHopelessRunEarly() {
-    long disclosed = disclosedInAHopelessRun();
-    assertTrue(disclosed < 2000, "disclosed " + disclosed + " of 8,000 allowed");
-  }
-
-  private static long disclosedInAHopelessRun() {
+  void endsAHopelessRunEarlyAndNamesTheFeature() {
     MemoryConsortium consortium = generated("timestamp", 200_000, 4);
     consortium.cap = 2000;
     var result = consortium.run(question(200));
@@ -214,7 +192,7 @@ class SolverCasesTest {
             .reason()
             .contains("'f0' rules the distance"),
         result.outcome().toString());
-    return result.disclosed();
+    assertTrue(result.disclosed() < 2000, "disclosed " + result.disclosed() + " of 8,000 allowed");
   }
 
   @Test

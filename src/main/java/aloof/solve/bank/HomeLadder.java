@@ -45,6 +45,12 @@ final class HomeLadder {
   private static final int LEAST_CELLS = 5;
   private static final int MOST_CELLS = 24;
 
+  /** A deep probe takes this many times the cells. */
+  private static final int DEEPENING = 6;
+
+  /** It pays where a node has so many records for each of those, which is about four times all. */
+  private static final int ROWS_A_DEEP_CELL = 4096;
+
   /** Each pass over the rungs that falls short is followed by one this many times as wide. */
   private static final int WIDENING = 4;
 
@@ -220,21 +226,27 @@ final class HomeLadder {
       return;
     }
     if (step == EXACT) {
-      // A proof needs the search. Without one, only a record that lacks a bound does.
-      search(records.stream().filter(one -> lasting || one.home.length < k).toList());
+      // A proof needs nearly the right neighbors. Without one, only a record that lacks a bound
+      // does.
+      int deep = DEEPENING * cells();
+      boolean probes = lasting && view.records() / ring.size() > (long) ROWS_A_DEEP_CELL * deep;
+      if (probes) {
+        view.timed("a deep probe", records.size(), () -> probe(records, ring.size(), deep));
+      }
+      search(records.stream().filter(one -> (lasting && !probes) || one.home.length < k).toList());
     } else {
       int sections = step == MANY_SECTIONS ? MANY : ring.size();
-      view.timed("a probe of " + sections, records.size(), () -> probe(records, sections));
+      view.timed("a probe of " + sections, records.size(), () -> probe(records, sections, cells()));
     }
     records.forEach(one -> one.step = step + 1);
   }
 
   /** Each probe stands alone, so no record counts twice whichever sections came before. */
-  private void probe(List<Contender> records, int sections) {
+  private void probe(List<Contender> records, int sections, int cells) {
     Ring.Found found =
         ring.probe(
             Lists.transform(records, Contender::query),
-            view.search().probing(cells()).setOwn(true),
+            view.search().probing(cells).setOwn(true),
             ring.anywhere(),
             sections);
     double[][] nearest = new double[records.size()][];
@@ -246,7 +258,7 @@ final class HomeLadder {
       double[] list = Squares.least(known, found.lists().get(r));
       one.square = list[k];
       nearest[r] = Squares.withoutSelf(list);
-      one.home = lasting ? one.home : Squares.least(one.home, nearest[r]);
+      one.home = lasting && cells == cells() ? one.home : Squares.least(one.home, nearest[r]);
       one.lower(Score.of(nearest[r], k), Rung.BANK);
       one.lower(Score.of(Squares.merge(nearest[r], one.cited, k), k), Rung.PROOF);
     }
