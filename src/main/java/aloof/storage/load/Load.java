@@ -42,11 +42,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +82,15 @@ public final class Load implements AutoCloseable {
    * Some pieces, by their content's digest, and the files that hold them: themselves, or a bundle.
    */
   private record Encoded(List<PieceRef> pieces, List<PieceFile> files) {}
+
+  /** How pieces leave: by themselves, or as one bundle that is kept with the partition home. */
+  private record Form(boolean packed, OptionalInt home) {
+    static final Form PIECES = new Form(true, OptionalInt.empty());
+
+    List<PieceFile> files(List<PieceFile> pieces) {
+      return home.isEmpty() ? pieces : List.of(Bundle.pack(pieces, home.getAsInt()));
+    }
+  }
 
   private record Sent(List<PieceRef> pieces, List<PieceRef> files) {}
 
@@ -184,7 +193,7 @@ public final class Load implements AutoCloseable {
             schema,
             head.getLayout().getPartitions(),
             deletion,
-            draft -> send(List.of(draft), UnaryOperator.identity()));
+            draft -> send(List.of(draft), Form.PIECES));
     if (begun.hasReceipt() && !begun.getReceipt().getSpooled()) {
       router.neverSpool();
     }
@@ -248,7 +257,7 @@ public final class Load implements AutoCloseable {
   void add(RowRouter.Draft draft) {
     guarded(
         () -> {
-          send(List.of(draft), UnaryOperator.identity());
+          send(List.of(draft), Form.PIECES);
           return draft;
         });
   }
@@ -552,9 +561,8 @@ public final class Load implements AutoCloseable {
           near.isEmpty()
               ? Math.floorMod(uploader.ticket() + turn, placement.partitions())
               : near.get(turn % near.size());
-      send(
-          groups.removeLast(),
-          bundled ? slices -> List.of(Bundle.pack(slices, home)) : UnaryOperator.identity());
+      // The slices of a smaller load have too few rows to gain from packing.
+      send(groups.removeLast(), bundled ? new Form(local, OptionalInt.of(home)) : Form.PIECES);
     }
   }
 
@@ -573,7 +581,7 @@ public final class Load implements AutoCloseable {
     return groups;
   }
 
-  private void send(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> bundling) {
+  private void send(List<RowRouter.Draft> drafts, Form form) {
     while (sending.size() >= MOST_SENDING
         || sending.stream().mapToLong(Sending::bytes).sum() >= maxSendingBytes) {
       awaitAnySent();
@@ -583,7 +591,7 @@ public final class Load implements AutoCloseable {
       renewedNanos = scheduler.nanos();
     }
     long bytes = bytes(drafts);
-    Supplier<Encoded> encoding = Suppliers.memoize(() -> encode(drafts, bundling));
+    Supplier<Encoded> encoding = Suppliers.memoize(() -> encode(drafts, form));
     if (scheduler.cores() == 1) {
       // More threads would gain nothing, and would each take a share of the core from its node.
       var _ = encoding.get();
@@ -601,7 +609,7 @@ public final class Load implements AutoCloseable {
     sending.add(new Sending(task, bytes));
   }
 
-  private Encoded encode(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> bundling) {
+  private Encoded encode(List<RowRouter.Draft> drafts, Form form) {
     boolean oldRepeat =
         begun.hasReceipt()
             && begun.getReceipt().getPieceFormat() == 0
@@ -612,10 +620,10 @@ public final class Load implements AutoCloseable {
       PieceFile file = draft.rows().encode(draft.partition(), uploader.ticket(), begun.getSalt());
       ByteString digest = oldRepeat ? FirstFormat.digest(file) : draft.rows().contentDigest();
       // At once, while it is in the processor's cache.
-      encoded.add(Packing.pack(file));
+      encoded.add(form.packed() ? Packing.pack(file) : file);
       contents.add(file.getRef().toBuilder().setDigest(digest).build());
     }
-    return new Encoded(contents, bundling.apply(encoded));
+    return new Encoded(contents, form.files(encoded));
   }
 
   private static List<PieceRef> refs(List<PieceFile> files) {

@@ -3,7 +3,6 @@ package aloof.storage.piece;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.rpc.Network;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.BufferUnderflowException;
@@ -15,14 +14,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's form on its way to the machines that store it, where a load spends most of its time
- * (journal/packed-pieces.md). It is never stored, and the receiver verifies what it unpacks.
+ * A piece's form on its way to the machines that store it, where a load spends most of its time
+ * (journal/packed-pieces.md). The receiver verifies what it unpacks. A {@link Bundle} stores its
+ * slices so, and a change here needs a new version of that.
  *
  * <p>A piece's header and its texts and origins stay as they are. Between them, each 256 rows are a
  * count of words and their columns as {@link ColumnBits}, with keys and times as differences. The
- * checks of single rows are left out and made again, and only a hash of them is sent. A bundle is
- * its table and its packed slices. Only a restore sends files of {@link FirstFormat} or with erased
- * rows, and those stay as they are.
+ * checks of single rows are left out and made again, and only a hash of them is sent. Only a
+ * restore sends files of {@link FirstFormat} or with erased rows, and those stay as they are.
  */
 public final class Packing {
   private static final int ROWS = 256;
@@ -68,26 +67,23 @@ public final class Packing {
     previous = new long[] {file.getLong(PieceShape.MIN_KEY), file.getLong(PieceShape.MIN_TIME)};
   }
 
-  /** For a sound file. Returns the same if it is packed already. */
+  /** For a sound file. Returns the same if it is packed already, or a bundle. */
   public static PieceFile pack(PieceFile file) {
-    if (file.getUnpackedBytes() > 0 || !file.getRef().getErased().isEmpty()) {
+    PieceRef ref = file.getRef();
+    if (file.getUnpackedBytes() > 0 || ref.getBundle() || !ref.getErased().isEmpty()) {
       return file;
     }
-    ByteBuffer in = littleEndian(file.getBytes().asReadOnlyByteBuffer());
+    ByteBuffer piece = littleEndian(file.getBytes().asReadOnlyByteBuffer());
+    PieceShape shape = PieceShape.unchecked(piece);
+    if (shape.isFirstFormat()) {
+      return file;
+    }
     List<ByteString> out = new ArrayList<>();
-    if (file.getRef().getBundle()) {
-      out.add(ByteString.copyFrom(in, Bundle.tableBytes(in)));
-    }
-    while (in.hasRemaining()) {
-      ByteBuffer piece = littleEndian(in);
-      PieceShape shape = PieceShape.unchecked(piece);
-      if (shape.isFirstFormat()) {
-        return file;
-      }
-      new Packing(shape, piece).packInto(out);
-      in.position(in.position() + shape.size());
-    }
-    return file.toBuilder().setBytes(ByteString.copyFrom(out)).setUnpackedBytes(in.limit()).build();
+    new Packing(shape, piece).packInto(out);
+    return file.toBuilder()
+        .setBytes(ByteString.copyFrom(out))
+        .setUnpackedBytes(piece.limit())
+        .build();
   }
 
   /** Returns the same if it is not packed. The result has yet to be verified. */
@@ -95,11 +91,8 @@ public final class Packing {
     if (file.getUnpackedBytes() == 0) {
       return file;
     }
-    ByteString out = ByteString.EMPTY;
-    for (byte[] part : parts(file)) {
-      out = out.concat(UnsafeByteOperations.unsafeWrap(part));
-    }
-    return file.toBuilder().setBytes(out).clearUnpackedBytes().build();
+    ByteString bytes = UnsafeByteOperations.unsafeWrap(ownBytes(file));
+    return file.toBuilder().setBytes(bytes).clearUnpackedBytes().build();
   }
 
   /** Those of a piece, packed or not, in an array that nobody else has. */
@@ -107,61 +100,24 @@ public final class Packing {
     if (piece.getUnpackedBytes() == 0) {
       return piece.getBytes().toByteArray();
     }
-    List<byte[]> parts = parts(piece);
-    return parts.size() == 1 ? parts.getFirst() : Bytes.concat(parts.toArray(byte[][]::new));
-  }
-
-  /** A packed bundle's table, and each piece unpacked. */
-  private static List<byte[]> parts(PieceFile file) {
-    ByteBuffer in = littleEndian(file.getBytes().asReadOnlyByteBuffer());
-    List<byte[]> parts = new ArrayList<>();
-    int room = Math.min(file.getUnpackedBytes(), Network.MAX_MESSAGE_BYTES);
+    ByteBuffer in = littleEndian(piece.getBytes().asReadOnlyByteBuffer());
     try {
-      if (file.getRef().getBundle()) {
-        parts.add(ByteString.copyFrom(in, Bundle.tableBytes(in)).toByteArray());
-        room -= parts.getLast().length;
+      PieceShape shape = PieceShape.unchecked(in);
+      if (shape.isFirstFormat()
+          || !shape.fits(Math.min(piece.getUnpackedBytes(), Network.MAX_MESSAGE_BYTES))) {
+        throw new IllegalArgumentException();
       }
-      while (in.hasRemaining()) {
-        PieceShape shape = PieceShape.unchecked(littleEndian(in));
-        if (shape.isFirstFormat() || !shape.fits(room)) {
-          throw new IllegalArgumentException();
-        }
-        byte[] bytes = new byte[shape.size()];
-        in.get(bytes, 0, shape.values());
-        new Packing(shape, littleEndian(ByteBuffer.wrap(bytes))).unpackRows(in, bytes);
-        in.get(bytes, shape.textEnds(), bytes.length - shape.textEnds());
-        parts.add(bytes);
-        room -= bytes.length;
+      byte[] bytes = new byte[shape.size()];
+      in.get(bytes, 0, shape.values());
+      new Packing(shape, littleEndian(ByteBuffer.wrap(bytes))).unpackRows(in, bytes);
+      in.get(bytes, shape.textEnds(), bytes.length - shape.textEnds());
+      if (in.hasRemaining()) {
+        throw new IllegalArgumentException();
       }
+      return bytes;
     } catch (IndexOutOfBoundsException | BufferUnderflowException | IllegalArgumentException e) {
-      throw new Damage(PieceName.of(file.getRef()), "it can't be unpacked");
+      throw new Damage(PieceName.of(piece.getRef()), "it can't be unpacked");
     }
-    return parts;
-  }
-
-  /** Cuts a sound, packed bundle into its slices, which stay packed and share its memory. */
-  public static List<PieceFile> slices(PieceFile bundle) {
-    ByteString bytes = bundle.getBytes();
-    ByteBuffer in = littleEndian(bytes.asReadOnlyByteBuffer());
-    List<PieceFile> slices = new ArrayList<>();
-    int at = Bundle.tableBytes(in);
-    Bundle.Source file = (from, length) -> bytes.substring(from, from + length);
-    for (PieceRef ref : Bundle.refs(PieceName.of(bundle.getRef()), bytes.size(), file)) {
-      PieceShape shape = PieceShape.unchecked(littleEndian(in.position(at)));
-      int end = at + shape.values();
-      for (int first = 0; first < shape.rows(); first += ROWS) {
-        end += 8 + 4 * in.getInt(end);
-      }
-      end += shape.size() - shape.textEnds();
-      slices.add(
-          PieceFile.newBuilder()
-              .setRef(ref)
-              .setBytes(bytes.substring(at, end))
-              .setUnpackedBytes(shape.size())
-              .build());
-      at = end;
-    }
-    return slices;
   }
 
   private void packInto(List<ByteString> out) {

@@ -62,7 +62,7 @@ final class Seal {
 
   /** By a few bytes, which it doesn't verify. One loader has written all of a bundle's slices. */
   static boolean isMissing(PieceName name, Bundle.Source file) {
-    int start = name.bundle() ? Bundle.tableBytes(file) : 0;
+    int start = name.bundle() ? (int) Bundle.tableBytes(file) : 0;
     return Bundle.littleEndian(file.read(start + Integer.BYTES, Integer.BYTES)).getInt()
         == PieceShape.UNSEALED_FORMAT;
   }

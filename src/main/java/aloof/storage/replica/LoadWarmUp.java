@@ -38,8 +38,10 @@ public record LoadWarmUp(String address, Network network, Scheduler scheduler) {
 
   private static BankVoid take(PieceFiles bundles) {
     for (PieceFile bundle : bundles.getFilesList()) {
-      PieceStore.verify(bundle.getRef(), Packing.unpack(bundle).getBytes());
-      List<Piece> slices = Packing.slices(bundle).stream().map(Piece::of).toList();
+      List<PieceFile> packed = Bundle.slices(bundle);
+      // A small bank's day comes as pieces.
+      PieceStore.verify(packed.getFirst().getRef(), Packing.unpack(packed.getFirst()).getBytes());
+      List<Piece> slices = packed.stream().map(Piece::of).toList();
       List<Piece> stored = slices.subList(slices.size() / 2, slices.size());
       var keys = new StoredKeys();
       for (Piece slice : slices) {

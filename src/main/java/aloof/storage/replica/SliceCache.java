@@ -12,6 +12,7 @@ import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.PieceLists;
+import aloof.storage.piece.Bundle;
 import aloof.storage.piece.Damage;
 import aloof.storage.piece.Packing;
 import aloof.storage.piece.Piece;
@@ -88,10 +89,10 @@ public final class SliceCache {
     return reply.build();
   }
 
-  /** Keeps a bundle that was just stored, so that its check need not read and pack it again. */
+  /** Keeps a bundle that was just stored, so that its check need not read it again. */
   void expectCheck(PieceFile bundle) {
     long kept = unchecked.values().stream().mapToLong(each -> each.file().getBytes().size()).sum();
-    if (bundle.getUnpackedBytes() > 0 && kept + bundle.getBytes().size() <= MOST_PACKED_BYTES) {
+    if (kept + bundle.getBytes().size() <= MOST_PACKED_BYTES) {
       unchecked.put(PieceName.of(bundle.getRef()), new Packed(bundle, scheduler.nanos()));
     }
   }
@@ -99,9 +100,7 @@ public final class SliceCache {
   /** All of a stored bundle's slices, packed for their way. */
   List<BundleSlice> cutForCheck(PieceRef bundle) {
     Packed arrived = unchecked.remove(PieceName.of(bundle));
-    return arrived == null
-        ? cut(bundle, _ -> true)
-        : packed(bundle, Packing.slices(arrived.file()));
+    return arrived == null ? cut(bundle, _ -> true) : packed(bundle, Bundle.slices(arrived.file()));
   }
 
   private List<BundleSlice> cut(PieceRef bundle, IntPredicate partitions) {

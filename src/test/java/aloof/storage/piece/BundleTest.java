@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BundleTest {
   private static final Schema SCHEMA = Schema.numbered(1, false);
 
-  private final List<PieceFile> pieces = List.of(piece(0), piece(9), piece(239));
-  private final PieceFile bundle = Bundle.pack(pieces, 5);
+  private List<PieceFile> pieces = List.of(piece(0), piece(9), piece(239));
+  private PieceFile bundle = Bundle.pack(pieces, 5);
 
   private static PieceFile piece(int partition) {
     PieceBuilder builder = new PieceBuilder(SCHEMA, false);
@@ -43,8 +45,26 @@ class BundleTest {
         "5-7-8180a22ef3377e0cd74e0e122781fbc0.bundle", PieceName.of(bundle.getRef()).file());
   }
 
+  private void packSlices() {
+    pieces = pieces.stream().map(Packing::pack).toList();
+    bundle = Bundle.pack(pieces, 5);
+  }
+
+  /** The name depends on every packed byte, so it shows a change that would strand stored files. */
   @Test
-  void anyFlippedBitOrCutIsNoticedAndSpoilsNoOtherSlice() {
+  void keepsPackedPiecesAsTheyAre() {
+    packSlices();
+    assertEquals(pieces, slices(bundle.getBytes(), _ -> true));
+    assertEquals(
+        "5-7-8202cc1b5d5401443086e8b0b71dab4a.bundle", PieceName.of(bundle.getRef()).file());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyFlippedBitOrCutIsNoticedAndSpoilsNoOtherSlice(boolean packed) {
+    if (packed) {
+      packSlices();
+    }
     PieceName name = PieceName.of(bundle.getRef());
     for (int bit = 0; bit < 8 * bundle.getBytes().size(); bit++) {
       byte[] bytes = bundle.getBytes().toByteArray();

@@ -76,9 +76,8 @@ class PackingTest {
     for (int seed = 0; seed < 200; seed++) {
       var random = new Random(seed);
       List<PieceFile> slices = IntStream.range(0, 3).mapToObj(p -> anyPiece(p, random)).toList();
-      assertEquals(
-          slices.stream().map(Packing::pack).toList(),
-          Packing.slices(Packing.pack(Bundle.pack(slices, 1))));
+      List<PieceFile> packed = slices.stream().map(Packing::pack).toList();
+      assertEquals(packed, Bundle.slices(Bundle.pack(packed, 1)));
     }
   }
 
