@@ -26,11 +26,11 @@ class HubFailoverTest {
   @Test
   void theNextHubEndsTheRunEvenIfNothingMoreLeaves() {
     try (var scheduler = new ThreadScheduler(1)) {
-          int request = 1;
-          while (losesTheHubAt(request, scheduler)) {
-            request++;
-          }
-          assertTrue(request > 10, request + " requests");
+      int request = 1;
+      while (losesTheHubAt(request, scheduler)) {
+        request++;
+      }
+      assertTrue(request > 10, request + " requests");
     }
   }
 

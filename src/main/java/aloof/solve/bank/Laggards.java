@@ -82,8 +82,12 @@ final class Laggards {
     return times.keySet().stream()
         .filter(this::lags)
         .sorted(Comparator.comparingDouble(this::lag).reversed())
-        .limit(Math.max(sections / ONE_IN, Math.min(FEW, sections / 3)))
+        .limit(few(sections))
         .collect(Collectors.toSet());
+  }
+
+  static int few(int sections) {
+    return Math.max(sections / ONE_IN, Math.min(FEW, sections / 3));
   }
 
   /** How many times as long as the median a node's searches take. */

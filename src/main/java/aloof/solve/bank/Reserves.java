@@ -98,12 +98,11 @@ final class Reserves implements Shards.Relief {
     for (int section = 0; section < shards.count(); section++) {
       String node = shards.first(section).node();
       boolean away = isAway(node);
-      boolean troubled =
-          away
-              || (slowest.contains(node) && laggards.lag(node) >= WORTH_HELPING)
-              || silence.lasts(node, DOUBT)
-              || isOverdue(section, Silence.PERIOD);
-      if (troubled && admit(section, away)) {
+      boolean missed = away || silence.lasts(node, DOUBT) || isOverdue(section, Silence.PERIOD);
+      // The slowest change in a run, most of all if help has slowed them, and no index is closed.
+      int most = missed ? Math.max(1, shards.count() / 3) : Laggards.few(shards.count());
+      boolean lags = slowest.contains(node) && laggards.lag(node) >= WORTH_HELPING;
+      if ((missed || lags) && admit(section, away, most)) {
         shards.groups(section).forEach(group -> prepare(group, node, !away));
       }
     }
@@ -115,9 +114,8 @@ final class Reserves implements Shards.Relief {
   }
 
   /** If very many look troubled the cause is overload, and more indexes would only add to it. */
-  private boolean admit(int section, boolean away) {
-    int most = Math.max(1, view.shards().count() / 3) + (away ? 1 : 0);
-    if (admitted.size() < most && admitted.add(section)) {
+  private boolean admit(int section, boolean away, int most) {
+    if (admitted.size() < most + (away ? 1 : 0) && admitted.add(section)) {
       String node = view.shards().first(section).node();
       LOG.log(
           System.Logger.Level.INFO,
