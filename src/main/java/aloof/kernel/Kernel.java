@@ -28,6 +28,9 @@ public interface Kernel {
   /** Points in a block of {@link #exactSquares}. */
   int EXACT_WIDTH = 2 * BlockLayout.WIDTH;
 
+  /** Centers that {@link #centerSquares} takes at once. */
+  int CENTERS = 16;
+
   /** Points in a tile of {@link #anyNear}. */
   int NEAR_WIDTH = 8 * BlockLayout.LANES;
 
@@ -150,6 +153,19 @@ public interface Kernel {
       float error,
       float factor,
       int[] into);
+
+  /** Squared distances from a box to {@code out.length} points, column-major in blocks. */
+  void boxSquares(int stride, float[] columns, float[] lows, float[] highs, float[] out);
+
+  /**
+   * Squared distances from {@link #CENTERS} column-major points to the rows with the first {@code
+   * count} numbers. A row's are written from its number times {@code CENTERS}.
+   */
+  void centerSquares(
+      int stride, float[] centers, float[] rows, int[] numbers, int count, float[] out);
+
+  /** A bit for each of {@link #CENTERS} squares whose {@linkplain #depths depth} is under its reach. */
+  int reached(float[] squares, int at, float range, float factor, float[] reaches);
 
   /**
    * For each range, writes {@code sqrt(square) * factor - range}. The squares start at {@code at}.

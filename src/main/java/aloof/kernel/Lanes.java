@@ -72,6 +72,15 @@ final class Lanes {
             .convert(VectorOperators.I2F, 0);
   }
 
+  /** How far values lie outside a range. Floats that aren't negative order as ints. */
+  static FloatVector outside(FloatVector values, FloatVector low, FloatVector high) {
+    return low.sub(values)
+        .reinterpretAsInts()
+        .max(values.sub(high).reinterpretAsInts())
+        .max(IntVector.zero(I))
+        .reinterpretAsFloats();
+  }
+
   /** The bits of the lesser of floats that aren't negative. */
   static IntVector lesser(FloatVector one, FloatVector other) {
     return one.reinterpretAsInts().min(other.reinterpretAsInts());

@@ -242,6 +242,42 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
+  public void boxSquares(int stride, float[] columns, float[] lows, float[] highs, float[] out) {
+    for (int i = 0; i < out.length; i++) {
+      out[i] = 0;
+      for (int f = 0; f < stride; f++) {
+        float value = columns[(i / WIDTH * stride + f) * WIDTH + i % WIDTH];
+        float gap = Math.max(0, Math.max(lows[f] - value, value - highs[f]));
+        out[i] += gap * gap;
+      }
+    }
+  }
+
+  @Override
+  public void centerSquares(
+      int stride, float[] centers, float[] rows, int[] numbers, int count, float[] out) {
+    for (int v = 0; v < count; v++) {
+      for (int c = 0; c < CENTERS; c++) {
+        float sum = 0;
+        for (int f = 0; f < stride; f++) {
+          float gap = centers[f * CENTERS + c] - rows[numbers[v] * stride + f];
+          sum += gap * gap;
+        }
+        out[numbers[v] * CENTERS + c] = sum;
+      }
+    }
+  }
+
+  @Override
+  public int reached(float[] squares, int at, float range, float factor, float[] reaches) {
+    int bits = 0;
+    for (int c = 0; c < CENTERS; c++) {
+      bits |= ((float) Math.sqrt(squares[at + c]) * factor - range < reaches[c] ? 1 : 0) << c;
+    }
+    return bits;
+  }
+
+  @Override
   public void depths(float[] squares, int at, float[] ranges, float factor, float[] out) {
     for (int q = 0; q < ranges.length; q++) {
       out[q] = (float) Math.sqrt(squares[at + q]) * factor - ranges[q];

@@ -15,6 +15,7 @@ import static aloof.kernel.Lanes.lesser;
 import static aloof.kernel.Lanes.level;
 import static aloof.kernel.Lanes.load;
 import static aloof.kernel.Lanes.norms;
+import static aloof.kernel.Lanes.outside;
 import static aloof.kernel.Lanes.report;
 import static aloof.kernel.Lanes.scales;
 import static aloof.kernel.Lanes.toShort;
@@ -505,6 +506,75 @@ final class VectorKernel implements Kernel {
       }
     }
     return found;
+  }
+
+  @Override
+  public void boxSquares(int stride, float[] columns, float[] lows, float[] highs, float[] out) {
+    for (int first = 0; first < out.length; first += WIDTH) {
+      FloatVector a = FloatVector.zero(F), b = a;
+      for (int f = 0, at = first * stride; f < stride; f++) {
+        FloatVector low = all(lows[f]), high = all(highs[f]);
+        FloatVector gap = outside(load(columns, at + f * WIDTH), low, high);
+        a = gap.fma(gap, a);
+        gap = outside(load(columns, at + f * WIDTH + LANES), low, high);
+        b = gap.fma(gap, b);
+      }
+      a.intoArray(out, first);
+      b.intoArray(out, first + LANES);
+    }
+  }
+
+  @Override
+  public void centerSquares(
+      int stride, float[] centers, float[] rows, int[] numbers, int count, float[] out) {
+    for (int v = 0; v < count; v += 6) {
+      for (int c = 0; c < CENTERS; c += LANES) {
+        centerSquaresOfSix(stride, centers, c, rows, numbers, v, count - 1, out);
+      }
+    }
+  }
+
+  /** The last row takes the places past it. */
+  private static void centerSquaresOfSix(
+      int stride, float[] centers, int c, float[] rows, int[] numbers, int v, int last, float[] out) {
+    int n0 = numbers[v], q0 = n0 * stride;
+    int n1 = numbers[Math.min(last, v + 1)], q1 = n1 * stride;
+    int n2 = numbers[Math.min(last, v + 2)], q2 = n2 * stride;
+    int n3 = numbers[Math.min(last, v + 3)], q3 = n3 * stride;
+    int n4 = numbers[Math.min(last, v + 4)], q4 = n4 * stride;
+    int n5 = numbers[Math.min(last, v + 5)], q5 = n5 * stride;
+    FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0, s4 = s0, s5 = s0;
+    for (int f = 0; f < stride; f++) {
+      FloatVector x = load(centers, f * CENTERS + c);
+      FloatVector gap = x.sub(all(rows[q0 + f]));
+      s0 = gap.fma(gap, s0);
+      gap = x.sub(all(rows[q1 + f]));
+      s1 = gap.fma(gap, s1);
+      gap = x.sub(all(rows[q2 + f]));
+      s2 = gap.fma(gap, s2);
+      gap = x.sub(all(rows[q3 + f]));
+      s3 = gap.fma(gap, s3);
+      gap = x.sub(all(rows[q4 + f]));
+      s4 = gap.fma(gap, s4);
+      gap = x.sub(all(rows[q5 + f]));
+      s5 = gap.fma(gap, s5);
+    }
+    s0.intoArray(out, n0 * CENTERS + c);
+    s1.intoArray(out, n1 * CENTERS + c);
+    s2.intoArray(out, n2 * CENTERS + c);
+    s3.intoArray(out, n3 * CENTERS + c);
+    s4.intoArray(out, n4 * CENTERS + c);
+    s5.intoArray(out, n5 * CENTERS + c);
+  }
+
+  @Override
+  public int reached(float[] squares, int at, float range, float factor, float[] reaches) {
+    long bits = 0;
+    for (int c = 0; c < CENTERS; c += LANES) {
+      FloatVector depths = load(squares, at + c).sqrt().mul(all(factor)).sub(all(range));
+      bits |= depths.lt(load(reaches, c)).toLong() << c;
+    }
+    return (int) bits;
   }
 
   @Override

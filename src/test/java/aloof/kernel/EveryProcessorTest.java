@@ -50,6 +50,7 @@ class EveryProcessorTest {
     new TablesTest().anEncodedRowIsAsFarAsItsValues(39);
     new KernelTest().comparesAndRoutesAsThePlainTwinDoes();
     new KernelTest().screensAsThePlainTwinDoes(37);
+    new KernelTest().admitsAsThePlainTwinDoes(37);
     new KernelTest().exactSquaresMatchToTheBit();
     new VectorTransformsTest().soDoThoseAtTheEdgesOfItsBranches();
     if (Boolean.parseBoolean(arguments[0])) {

@@ -227,6 +227,29 @@ class KernelTest {
     same(LANES, 1e-3f, (kernel, out) -> kernel.weigh(layout.stride(), rows, 3, 5, rows, 8, out));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 37, 200})
+  void admitsAsThePlainTwinDoes(int features) {
+    BlockLayout layout = new BlockLayout(features);
+    int stride = layout.stride();
+    float[] rows = rows(layout, 2 * WIDTH);
+    float[] columns = layout.columns(rows, 2 * WIDTH);
+    float[] highs = rows(layout, 1);
+    float[] lows = highs.clone();
+    IntStream.range(0, features).forEach(f -> lows[f] -= random.nextFloat());
+    same(WIDTH, 1e-3f, (kernel, out) -> kernel.boxSquares(stride, columns, lows, highs, out));
+    float[] centers = rows(layout, Kernel.CENTERS);
+    int[] numbers = {9, 0, 3, 4, 15, 2, 7, 1};
+    float[] squares =
+        same(
+            16 * Kernel.CENTERS,
+            1e-3f,
+            (kernel, out) -> kernel.centerSquares(stride, centers, rows, numbers, 7, out));
+    float range = (float) Math.sqrt(squares[3]) * 0.9f;
+    assertEquals(
+        plain.reached(squares, 0, range, 0.9f, rows), vector.reached(squares, 0, range, 0.9f, rows));
+  }
+
   @Test
   void comparesAndRoutesAsThePlainTwinDoes() {
     BlockLayout layout = new BlockLayout(40);

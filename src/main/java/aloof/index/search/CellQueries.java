@@ -87,11 +87,11 @@ final class CellQueries {
     }
   }
 
-  /** Takes the first {@link #numbers}, given each query's squared distance from the center. */
+  /** Takes the first {@link #numbers}, given the {@link Admission#squares} and the cell's place. */
   void take(int visitors, float[] squares, int at) {
     count = visitors;
     for (int v = 0; v < visitors; v++) {
-      norms[v] = squares[at + numbers[v]];
+      norms[v] = squares[numbers[v] * Kernel.CENTERS + at];
       ranges[v] = allRanges[numbers[v]];
     }
     for (int v = 0; isAnchored() && v < visitors; v++) {

@@ -1,14 +1,11 @@
 package aloof.index.search;
 
 import static aloof.kernel.BlockLayout.WIDTH;
-import static aloof.kernel.Kernel.GROUP;
 
-import aloof.index.build.Margins;
 import aloof.index.build.Shape;
 import aloof.kernel.Kernel;
 import aloof.kernel.Sieve;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,20 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sweeper {
   /** The most cells in a sweep. Their blocks are listed first, so that their fetches overlap. */
-  static final int CELLS = 4 * GROUP;
+  static final int CELLS = Kernel.CENTERS;
 
   private final Cells cells;
-  private final Shape shape;
-  private final int stride;
-  private final float[] columns;
-  private final int[] columnBlocks;
   private final float[] ranges;
-  private final float[] centers;
   private final float[] depths;
-
-  /** A computed distance from a center, times this, is short enough for the depth's roundings. */
-  private final float shortened;
-
+  private final Admission admission;
   private final Visit[] visits = new Visit[CELLS];
   private final Screen screen;
   private final CellQueries visitors;
@@ -43,10 +32,8 @@ final class Sweeper {
 
   /** Who visits one cell. */
   private static final class Visit {
-    /** Each query's squared distance from the center, from {@link #at} on. */
-    final float[] squares;
-
-    final int at;
+    /** Among the sweep's cells. */
+    final int place;
 
     /** The queries that reach the cell, the deepest first. */
     final int[] numbers;
@@ -58,10 +45,9 @@ final class Sweeper {
 
     int[] counts = {};
 
-    Visit(float[] squares, int at, int queries) {
-      this.squares = squares;
-      this.at = at;
-      numbers = new int[queries];
+    Visit(int place, int[] numbers) {
+      this.place = place;
+      this.numbers = numbers;
     }
   }
 
@@ -76,26 +62,19 @@ final class Sweeper {
       float[] columns,
       Nearest[] nearest,
       Scanner.@Nullable Watcher watcher) {
-    this.columns = columns;
     this.watcher = watcher;
     cells = index.cells;
-    shape = index.shape;
-    stride = index.layout.stride();
-    columnBlocks = IntStream.range(0, Math.ceilDiv(queries.count, WIDTH)).toArray();
-    ranges = new float[columnBlocks.length * WIDTH];
+    Shape shape = index.shape;
+    ranges = new float[Math.ceilDiv(queries.count, WIDTH) * WIDTH];
     Arrays.fill(ranges, Float.NEGATIVE_INFINITY);
     for (int q = 0; q < queries.count; q++) {
       if (!queries.isWild(q)) {
         ranges[q] = CellQueries.range(nearest[q].radius, queries.errors[q]);
       }
     }
-    centers = index.layout.newRows(GROUP);
     depths = new float[ranges.length];
-    shortened = (float) (1 - 2 * shape.margins().gamma());
-    float[][] squares = new float[CELLS / GROUP][GROUP * ranges.length];
-    for (int i = 0; i < CELLS; i++) {
-      visits[i] = new Visit(squares[i / GROUP], i % GROUP * ranges.length, ranges.length);
-    }
+    admission = new Admission(index, queries.rows, columns, ranges, watcher != null);
+    Arrays.setAll(visits, place -> new Visit(place, admission.numbers[place]));
     screen = new Screen(shape, queries);
     visitors = new CellQueries(shape, queries, nearest, ranges, queries.count, true);
     scanner = new Scanner(shape, queries, visitors);
@@ -114,13 +93,8 @@ final class Sweeper {
 
   /** Scans up to {@link #CELLS} cells. */
   void sweep(int from, int to) {
+    scanner.work += admission.admit(from, to);
     for (int i = 0; i < to - from; i++) {
-      if (i % GROUP == 0) {
-        int floats = Math.min(GROUP, to - from - i) * stride;
-        System.arraycopy(shape.centers(), (from + i) * stride, centers, 0, floats);
-        Kernel.ACTIVE.groupSquares(stride, columns, columnBlocks, centers, 0, visits[i].squares);
-        scanner.work += (long) Work.DISTANCE * GROUP * ranges.length;
-      }
       visits[i].cell = from + i;
       visits[i].blocks = plan(visits[i]);
       blocks.add(cells.first(from + i), visits[i].blocks);
@@ -132,20 +106,15 @@ final class Sweeper {
 
   /** Returns how many blocks have a visitor. */
   private int plan(Visit visit) {
-    int cell = visit.cell;
-    if (cells.first(cell) == cells.end(cell)) {
-      return 0;
-    }
-    float reach =
-        watcher != null
-            ? Float.POSITIVE_INFINITY
-            : Margins.up(cells.reach(cells.first(cell)) + shape.centerError(cell));
-    Kernel.ACTIVE.depths(visit.squares, visit.at, ranges, shortened, depths);
-    int admitted = Kernel.ACTIVE.placesUnder(depths, 0, depths.length, reach, visit.numbers);
+    int admitted = admission.counts[visit.place];
     if (admitted == 0) {
       return 0;
     }
-    visitors.start(cell);
+    for (int v = 0; v < admitted; v++) {
+      int query = visit.numbers[v];
+      depths[query] = admission.depth(admission.squares[query * CELLS + visit.place], ranges[query]);
+    }
+    visitors.start(visit.cell);
     return order(visit, visitors.isAnchored() ? admitByAnchor(visit, admitted) : admitted);
   }
 
@@ -153,8 +122,8 @@ final class Sweeper {
     for (int v = 0; v < admitted; v++) {
       int query = visit.numbers[v];
       float square = visitors.center(query, visitors.centered, 0);
-      visit.squares[visit.at + query] = square;
-      depths[query] = (float) Math.sqrt(square) * shortened - visitors.range(query);
+      admission.squares[query * CELLS + visit.place] = square;
+      depths[query] = admission.depth(square, visitors.range(query));
     }
     return watcher != null
         ? admitted
@@ -226,7 +195,7 @@ final class Sweeper {
 
   private void enter(Visit visit, int count) {
     visitors.start(visit.cell);
-    visitors.take(count, visit.squares, visit.at);
+    visitors.take(count, admission.squares, visit.place);
     scanner.enter();
   }
 }
