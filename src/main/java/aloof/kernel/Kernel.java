@@ -164,7 +164,9 @@ public interface Kernel {
   void centerSquares(
       int stride, float[] centers, float[] rows, int[] numbers, int count, float[] out);
 
-  /** A bit for each of {@link #CENTERS} squares whose {@linkplain #depths depth} is under its reach. */
+  /**
+   * A bit for each of {@link #CENTERS} squares whose {@linkplain #depths depth} is under its reach.
+   */
   int reached(float[] squares, int at, float range, float factor, float[] reaches);
 
   /**

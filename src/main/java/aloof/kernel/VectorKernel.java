@@ -536,7 +536,14 @@ final class VectorKernel implements Kernel {
 
   /** The last row takes the places past it. */
   private static void centerSquaresOfSix(
-      int stride, float[] centers, int c, float[] rows, int[] numbers, int v, int last, float[] out) {
+      int stride,
+      float[] centers,
+      int c,
+      float[] rows,
+      int[] numbers,
+      int v,
+      int last,
+      float[] out) {
     int n0 = numbers[v], q0 = n0 * stride;
     int n1 = numbers[Math.min(last, v + 1)], q1 = n1 * stride;
     int n2 = numbers[Math.min(last, v + 2)], q2 = n2 * stride;
@@ -921,8 +928,8 @@ final class VectorKernel implements Kernel {
       s6 = gap.fma(gap, s6);
       gap = load(columns, at + 7 * LANES).sub(q);
       s7 = gap.fma(gap, s7);
-      // After the last feature, and every second one before it.
-      if ((to - s & 2) != 0) {
+      // After the last feature, and every fourth one before it.
+      if (((to - s) & 6) == 2) {
         IntVector least =
             lesser(s0, s1).min(lesser(s2, s3)).min(lesser(s4, s5).min(lesser(s6, s7)));
         if (!least.lt(limits).anyTrue()) {

@@ -247,7 +247,8 @@ class KernelTest {
             (kernel, out) -> kernel.centerSquares(stride, centers, rows, numbers, 7, out));
     float range = (float) Math.sqrt(squares[3]) * 0.9f;
     assertEquals(
-        plain.reached(squares, 0, range, 0.9f, rows), vector.reached(squares, 0, range, 0.9f, rows));
+        plain.reached(squares, 0, range, 0.9f, rows),
+        vector.reached(squares, 0, range, 0.9f, rows));
   }
 
   @Test

@@ -20,7 +20,10 @@ final class Admission {
   final int[][] numbers;
   final int[] counts = new int[CENTERS];
 
-  /** An admitted query's squared distance from a center is at its number times CENTERS, plus the place. */
+  /**
+   * An admitted query's squared distance from a center is at its number times CENTERS, plus the
+   * place.
+   */
   final float[] squares;
 
   private final Cells cells;
@@ -88,7 +91,10 @@ final class Admission {
     return Work.DISTANCE * ((long) BOX_CENTERS * ranges.length + (long) CENTERS * count);
   }
 
-  /** Takes the centers, the reaches and the box of the cells that have rows. Returns the longest reach. */
+  /**
+   * Takes the centers, the reaches and the box of the cells that have rows. Returns the longest
+   * reach.
+   */
   private float enclose(int from, int to) {
     Arrays.fill(reaches, Float.NEGATIVE_INFINITY);
     Arrays.fill(lows, Margins.WILD);

@@ -112,7 +112,8 @@ final class Sweeper {
     }
     for (int v = 0; v < admitted; v++) {
       int query = visit.numbers[v];
-      depths[query] = admission.depth(admission.squares[query * CELLS + visit.place], ranges[query]);
+      depths[query] =
+          admission.depth(admission.squares[query * CELLS + visit.place], ranges[query]);
     }
     visitors.start(visit.cell);
     return order(visit, visitors.isAnchored() ? admitByAnchor(visit, admitted) : admitted);

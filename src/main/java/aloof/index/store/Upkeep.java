@@ -139,6 +139,10 @@ final class Upkeep {
         } else {
           following.paced(() -> follow(own));
         }
+        if (own && mayFetch() && slot.isStored()) {
+          // After a restart, a night that cuts the tidying short would find no fringe.
+          writing.unlessFailing(this::prepareSearches);
+        }
         writing.unlessFailing(() -> write(own));
         if (own && mayFetch()) {
           keepResident();
