@@ -43,6 +43,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Loads files, queries and generated records into one bank. Each load is all or nothing. */
@@ -251,7 +252,7 @@ public final class Loader {
     return withLoad(
         (delete ? "delete " : "add ") + rows,
         delete,
-        schema,
+        _ -> schema,
         folder,
         load -> {
           var profile = new Profile(schema.size());
@@ -265,7 +266,7 @@ public final class Loader {
           if (!delete) {
             load.note(TIMES_NOTE, TIMED);
             // Without it, each loader of the next night would have stored records sampled.
-            noteProfile(profile, schema, bank.columns(), load::note);
+            noteProfile(profile, schema, load.columns(), load::note);
           }
           LoadReceipt stored = load.commit();
           return new Receipt(stored.getRows(), 0, List.of(), stored, load.committed().isPresent());
@@ -279,10 +280,10 @@ public final class Loader {
 
   /** An announced feature is stored if the whole source has it. */
   private Receipt load(String fingerprint, Job job) {
-    Columns columns = bank.columns();
     try {
-      return load(fingerprint, job, columns);
+      return load(fingerprint, job, UnaryOperator.identity());
     } catch (Scan.OptionalMissing _) {
+      Columns columns = bank.columns();
       listener.note(
           "Note: loading without the announced "
               + ColumnMap.names(columns.required().lacks(columns.wanted()))
@@ -290,8 +291,7 @@ public final class Loader {
       return load(
           fingerprint,
           job,
-          new Columns(
-              columns.founding(), columns.inForce(), columns.required(), columns.required()));
+          all -> new Columns(all.founding(), all.inForce(), all.required(), all.required()));
     }
   }
 
@@ -299,16 +299,17 @@ public final class Loader {
    * Under a key that is used up, files are read again to compare their rows. A query's rows move
    * on, so its identity is compared instead.
    */
-  private Receipt load(String fingerprint, Job job, Columns columns) {
+  private Receipt load(String fingerprint, Job job, UnaryOperator<Columns> choice) {
     LoadOptions options = job.options();
     if (!options.dryRun()) {
       return withLoad(
           fingerprint,
           options.delete(),
-          columns.wanted(),
+          all -> choice.apply(all).wanted(),
           job.folder(),
-          load -> fill(load, job, columns));
+          load -> fill(load, job, choice.apply(load.columns())));
     }
+    Columns columns = choice.apply(bank.columns());
     Optional<Load> used =
         keys instanceof LoadKeys.Given(String key)
             ? bank.recall(key, options.delete())
@@ -658,7 +659,7 @@ public final class Loader {
   private Receipt withLoad(
       String fingerprint,
       boolean delete,
-      Schema schema,
+      Function<Columns, Schema> schema,
       Path folder,
       Function<Load, Receipt> work) {
     try (LoadKeys.Key key = keys.take(fingerprint);
@@ -706,7 +707,7 @@ public final class Loader {
    * A leftover key may belong to a load that committed unheard. Its rows may have been deleted
    * since, so its receipt would not make this command true: the rows are loaded afresh.
    */
-  private Load open(LoadKeys.Key key, boolean delete, Schema schema) {
+  private Load open(LoadKeys.Key key, boolean delete, Function<Columns, Schema> schema) {
     Load load = delete ? bank.delete(key.value()) : bank.load(key.value(), schema);
     if (load.committed().isPresent() && key.renew()) {
       load.close();

@@ -34,6 +34,7 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
     greet(network, members, members.size());
     // In a large bank, a connection from each loader to each machine would only burden them.
     BankClient client = folder.client(bank);
+    client.wakeMembers();
     var peers = folder.scheduler().fork("find peers", client::likelyPeers);
     var _ =
         folder

@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -79,7 +80,15 @@ public final class BankClient {
   public record Note(String name, long version, Optional<ByteString> value, boolean forgotten) {}
 
   /** The bank's founding schema, and see {@link BankSchemas}. */
-  public record Columns(Schema founding, Schema inForce, Schema required, Schema wanted) {}
+  public record Columns(Schema founding, Schema inForce, Schema required, Schema wanted) {
+    static Columns of(CatalogHead head) {
+      return new Columns(
+          Schema.from(head.getSchema()),
+          BankSchemas.inForce(head),
+          BankSchemas.required(head),
+          BankSchemas.wanted(head));
+    }
+  }
 
   private final long bundleUnderBytes;
   private final LoadReceipt label;
@@ -156,15 +165,17 @@ public final class BankClient {
   }
 
   public Columns columns() {
-    CatalogHead head =
-        peers
-            .awaitCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build())
-            .getHead();
-    return new Columns(
-        Schema.from(head.getSchema()),
-        BankSchemas.inForce(head),
-        BankSchemas.required(head),
-        BankSchemas.wanted(head));
+    var latest = CatalogQuery.newBuilder().setLatest(true).build();
+    return Columns.of(peers.awaitCatalog(BankCalls.QUERY, latest).getHead());
+  }
+
+  /**
+   * Has each member note its start now, by a command that changes nothing else. Its first load
+   * would do so, and outdate the expiry's count and the other loads' checks.
+   */
+  public void wakeMembers() {
+    peers.tellMembers(
+        BankCalls.COMMAND, CatalogCommand.newBuilder().setAbortTicket(0).setIfLife(0).build());
   }
 
   /** The addresses of the machines that a day's load from this host would call, but for members. */
@@ -213,9 +224,14 @@ public final class BankClient {
 
   /** The same, for rows with these features, which must include the required ones. */
   public Load load(String key, Schema columns) {
+    return load(key, _ -> columns);
+  }
+
+  /** The same, with the features chosen from the bank's at the load's beginning. */
+  public Load load(String key, Function<Columns, Schema> choice) {
     return new Load(
         claim(key, false),
-        head -> columns.with(BankSchemas.pseudonyms(head)),
+        head -> choice.apply(Columns.of(head)).with(BankSchemas.pseudonyms(head)),
         bundleUnderBytes,
         precondition,
         peers,

@@ -105,6 +105,7 @@ public final class Load implements AutoCloseable {
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final CatalogResult begun;
+  private final CatalogHead begunAt;
   private final long begunInLife;
   private final String etagAtStart;
   private final long bundleUnderBytes;
@@ -178,6 +179,7 @@ public final class Load implements AutoCloseable {
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
     this.etagAtStart = Etags.format(reply.getUpdate().getSeen());
+    this.begunAt = head;
     this.begunInLife = Catalog.life(head);
     this.renewedNanos = scheduler.nanos();
     this.bundleUnderBytes = reply.getUpdate().getTakesBundles() ? bundleUnderBytes : 0;
@@ -211,6 +213,11 @@ public final class Load implements AutoCloseable {
 
   String etagAtStart() {
     return etagAtStart;
+  }
+
+  /** The bank's, when the load began. */
+  public BankClient.Columns columns() {
+    return BankClient.Columns.of(begunAt);
   }
 
   /** What a row holds. Under a key that was committed before, it is what the rows held then. */

@@ -200,6 +200,20 @@ class DayLoadTest {
   }
 
   @Test
+  void aCountOutlastsTheMembersFirstLoadsOnceTheyAreAwake() {
+    SimBank bank = bank(3);
+    bank.members().forEach(bank::cutPower);
+    bank.startAll();
+    bank.awaitHealthy();
+    bank.client.wakeMembers();
+    ExpiryCount count = bank.client.countExpiry(CUT);
+    for (int i = 0; i < 10; i++) {
+      bank.load(bank.client(bank.sim.process("loader-" + i)), "day " + i, day(bank, 200, 210, 2));
+    }
+    assertEquals(100, expireAfter(bank, count, 0).getRows());
+  }
+
+  @Test
   void norALoadThatReplacesOldRowsWhichCameAfterItsCheck() {
     SimBank bank = bank(3);
     List<ExpiryCount> count = new ArrayList<>();
