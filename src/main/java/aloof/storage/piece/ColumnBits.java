@@ -35,12 +35,10 @@ final class ColumnBits {
 
   /** Appends the words {@code first}, {@code first + stride} and so on. */
   void pack(int[] words, int first, int stride, int rows, int exponent) {
-    int least = Integer.MAX_VALUE;
     for (int row = 0; row < rows; row++) {
-      int word = words[first + row * stride];
-      column[row] = word;
-      least = Math.min(least, ((word & exponent) - 1) & ~SIGN);
+      column[row] = words[first + row * stride];
     }
+    int least = least(rows, exponent);
     int base = least == Integer.MAX_VALUE ? 0 : least + 1 - Integer.lowestOneBit(exponent);
     int used = rebase(rows, exponent, base);
     int signShift = Integer.numberOfLeadingZeros(used & ~SIGN) - 1;
@@ -49,6 +47,15 @@ final class ColumnBits {
     int width = 32 - Integer.numberOfLeadingZeros(used >>> low);
     packed[at++] = base | width << 10 | low << 5 | signShift;
     write(rows, signShift, low, width);
+  }
+
+  /** One under the least exponent other than 0. A loop of its own becomes vector code. */
+  private int least(int rows, int exponent) {
+    int least = Integer.MAX_VALUE;
+    for (int row = 0; row < rows; row++) {
+      least = Math.min(least, ((column[row] & exponent) - 1) & ~SIGN);
+    }
+    return least;
   }
 
   /** Returns the bits that any word has set. */
@@ -62,11 +69,14 @@ final class ColumnBits {
   }
 
   private void write(int rows, int signShift, int low, int width) {
+    for (int row = 0; row < rows; row++) {
+      column[row] = lowerSign(column[row], signShift) >>> low;
+    }
     int next = at;
     long pending = 0;
     int bits = 0;
     for (int row = 0; row < rows; row++) {
-      pending |= ((lowerSign(column[row], signShift) >>> low) & WORD) << bits;
+      pending |= (column[row] & WORD) << bits;
       bits += width;
       packed[next] = (int) pending;
       next += bits >>> 5;

@@ -44,6 +44,8 @@ public final class PieceBuilder {
   private final List<double[]> wideSlabs = new ArrayList<>();
   private final List<byte[]> texts = new ArrayList<>();
   private final List<byte[]> attributes = new ArrayList<>();
+  private float[] lastNarrow = new float[0];
+  private int narrowRows;
   private long[] keys = new long[16];
 
   /** Empty until a row has a time. */
@@ -55,7 +57,10 @@ public final class PieceBuilder {
   private boolean wide;
 
   private int rows;
-  private int textBytes;
+
+  /** Of texts, stamps and the lists' entries. Asking the lists would miss the cache for each row. */
+  private int otherBytes;
+
   private int attributeBytes;
   private ByteString contentDigest = ByteString.EMPTY;
 
@@ -80,12 +85,7 @@ public final class PieceBuilder {
 
   /** About the memory held, which is a little more than the encoded size. */
   public int bytes() {
-    return rows * (features * (wide ? 8 : 4) + 24)
-        + texts.size() * 24
-        + stamps.size() * Stamp.BYTES
-        + textBytes
-        + attributes.size() * 24
-        + attributeBytes;
+    return rows * (features * (wide ? 8 : 4) + 24) + otherBytes + attributeBytes;
   }
 
   public boolean full() {
@@ -108,7 +108,7 @@ public final class PieceBuilder {
     keys[rows++] = key;
     if (text != null) {
       texts.add(text.clone());
-      textBytes += text.length;
+      otherBytes += 24 + text.length;
     }
   }
 
@@ -120,6 +120,7 @@ public final class PieceBuilder {
   public void addStamp(Stamp stamp, boolean withdrawn) {
     addId(stamp.id().head(), null, Batch.NO_TIME);
     stamps.add(stamp);
+    otherBytes += Stamp.BYTES;
     voided = withdrawn;
   }
 
@@ -149,6 +150,7 @@ public final class PieceBuilder {
   /** For every row, if the schema has attributes. The array is kept. */
   public void addAttributes(byte[] encoded) {
     attributes.add(encoded);
+    otherBytes += 24;
     attributeBytes += encoded.length;
   }
 
@@ -183,10 +185,12 @@ public final class PieceBuilder {
 
   /** That of this row, before which all rows have their values. */
   private float[] narrowSlab(int row) {
-    if (row >= narrowSlabs.size() * slabRows) {
-      narrowSlabs.add(pool.takeNarrow());
+    if (row >= narrowRows) {
+      lastNarrow = pool.takeNarrow();
+      narrowSlabs.add(lastNarrow);
+      narrowRows += slabRows;
     }
-    return narrowSlabs.getLast();
+    return lastNarrow;
   }
 
   private double[] wideSlab(int row) {
