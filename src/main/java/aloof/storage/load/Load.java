@@ -47,6 +47,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,9 @@ public final class Load implements AutoCloseable {
   private static final int MOST_SENDING = 16;
 
   private static final int MAX_BUNDLE_BYTES = 16 << 20;
+
+  /** One machine's ordinary day makes about so many. */
+  private static final int USUAL_BUNDLES = 4;
 
   /** A smaller load would gain less than it costs to find out which machine is on this host. */
   private static final long LEAST_LOCAL_BYTES = 4 << 20;
@@ -241,6 +245,20 @@ public final class Load implements AutoCloseable {
   /** Says that lists wait for this load. If it is a day's, its third copies follow them. */
   public void awaitedByLists() {
     awaited = true;
+    Target now = target.get();
+    if (now.placement().partitions() >= NIGHTS_BUNDLED
+        && now.ledFromHere(uploader.ticket(), peers).isEmpty()) {
+      // Only the ticket says who keeps its bundles. Those handshakes can pass while it is read.
+      IntStream.range(0, USUAL_BUNDLES)
+          .mapToObj(turn -> now.placement().holders(farHome(turn, now.placement())).stream())
+          .flatMap(holders -> holders.limit(now.leastCopies()))
+          .forEach(holder -> peers.greet(holder.getAddress()));
+    }
+  }
+
+  /** Loads take turns at keeping bundles, since tickets count up. */
+  private int farHome(int turn, Placement placement) {
+    return Math.floorMod(uploader.ticket() + turn, placement.partitions());
   }
 
   /** Names the folder for rows that have to wait on disk, in place of the temporary one. */
@@ -562,12 +580,8 @@ public final class Load implements AutoCloseable {
         bundled && local ? target.get().ledFromHere(uploader.ticket(), peers) : List.of();
     while (!groups.isEmpty()) {
       // Machines' nth partitions have different second holders, so their copies spread evenly.
-      // Otherwise loads take turns at keeping bundles, since tickets count up.
       int turn = groups.size() - 1;
-      int home =
-          near.isEmpty()
-              ? Math.floorMod(uploader.ticket() + turn, placement.partitions())
-              : near.get(turn % near.size());
+      int home = near.isEmpty() ? farHome(turn, placement) : near.get(turn % near.size());
       // The slices of a smaller load have too few rows to gain from packing.
       send(groups.removeLast(), bundled ? new Form(local, OptionalInt.of(home)) : Form.PIECES);
     }

@@ -58,7 +58,9 @@ public final class PieceBuilder {
 
   private int rows;
 
-  /** Of texts, stamps and the lists' entries. Asking the lists would miss the cache for each row. */
+  /**
+   * Of texts, stamps and the lists' entries. Asking the lists would miss the cache for each row.
+   */
   private int otherBytes;
 
   private int attributeBytes;

@@ -20,8 +20,11 @@ import java.util.stream.Stream;
  * holders. Machines need not agree on the grid, since a relay passes on whatever it is given.
  */
 final class RelayGrid {
-  /** Fewer calls than this cost less than another crossing of their bytes: journal/relays.md. */
-  static final int LEAST_MACHINES = 64;
+  /** A smaller bank's calls cost less than another crossing of their bytes: journal/relays.md. */
+  private static final int LEAST_MACHINES = 64;
+
+  /** A load of a few rows reaches few machines of each group, and calls them itself. */
+  private static final int LEAST_FOR_A_RELAY = 4;
 
   private final Placement placement;
   private final List<List<BankMachine>> groups = new ArrayList<>();
@@ -52,8 +55,10 @@ final class RelayGrid {
     return placement.holders(partition).getFirst().getName();
   }
 
-  boolean isWorthIt(Stream<Integer> partitions) {
-    return partitions.map(this::firstHolder).distinct().count() >= LEAST_MACHINES;
+  boolean isWorthIt(List<Integer> partitions) {
+    long machines = partitions.stream().map(this::firstHolder).distinct().count();
+    long relays = partitions.stream().map(this::group).distinct().count();
+    return groupOf.size() >= LEAST_MACHINES && machines >= LEAST_FOR_A_RELAY * relays;
   }
 
   int group(int partition) {

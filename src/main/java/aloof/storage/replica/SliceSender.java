@@ -16,6 +16,7 @@ import aloof.storage.load.Stragglers;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.time.Duration;
@@ -96,7 +97,7 @@ public final class SliceSender {
     // A patient check has failed before, and one with rivals may hold the bank's commits.
     if (check.getPatient()
         || check.getRivals().getSerializedSize() > 0
-        || !grid.isWorthIt(check.getSlicesList().stream().map(SliceSender::partition))) {
+        || !grid.isWorthIt(Lists.transform(check.getSlicesList(), SliceSender::partition))) {
       return sendDirectly(List.of(check)).getFirst();
     }
     List<LoadCheckReply> replies = new ArrayList<>();
