@@ -86,6 +86,21 @@ final class MemoryConsortium implements Banks {
   /** Thrown at a hub in waves, it has another take over the run. */
   static final class HubLost extends RuntimeException {}
 
+  /** What the machines and the network add to each step. */
+  interface Hardware {
+    Scheduler scheduler(int bank, int node);
+
+    default ShardReply atNode(int bank, int node, ShardRequest request, Supplier<ShardReply> work) {
+      return work.get();
+    }
+
+    default BankReply atGateway(int bank, BankRequest request, Supplier<BankReply> work) {
+      return work.get();
+    }
+  }
+
+  private final Hardware hardware;
+
   /** By bank, then by node. Changing it makes the next snapshot. */
   final List<List<List<LiveRows>>> data = new ArrayList<>();
 
@@ -206,6 +221,11 @@ final class MemoryConsortium implements Banks {
   /** With a scheduler for the nodes of each number. */
   MemoryConsortium(
       Schema schema, List<Integer> sizes, Scheduler scheduler, IntFunction<Scheduler> hosts) {
+    this(schema, sizes, scheduler, (Hardware) (_, node) -> hosts.apply(node));
+  }
+
+  MemoryConsortium(Schema schema, List<Integer> sizes, Scheduler scheduler, Hardware hardware) {
+    this.hardware = hardware;
     this.schema = schema;
     this.scheduler = scheduler;
 
@@ -225,7 +245,7 @@ final class MemoryConsortium implements Banks {
                 new ProofStore("", null, proofHolders, scheduler),
                 machines,
                 () -> planners.get());
-        Scheduler host = hosts.apply(n);
+        Scheduler host = hardware.scheduler(b, n);
         solvers.add(new NodeSolver(parts, host));
         int node = n;
         restarts.put(List.of(b, n), () -> solvers.set(node, new NodeSolver(parts, host)));
@@ -321,8 +341,13 @@ final class MemoryConsortium implements Banks {
                 "node",
                 () -> {
                   try {
+                    int number = Integer.parseInt(node);
                     ShardReply reply =
-                        solvers.get(Integer.parseInt(node)).handle(meddler.apply(request));
+                        hardware.atNode(
+                            bank,
+                            number,
+                            request,
+                            () -> solvers.get(number).handle(meddler.apply(request)));
                     nodeCalls.increment();
                     nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
                     answered.accept(request);
@@ -428,7 +453,10 @@ final class MemoryConsortium implements Banks {
                   ? scorers
                       .computeIfAbsent(gateway, _ -> new BankScorer(bank, gateway, log(bank)))
                       .handle(steerer.apply(request), subjects.getOrDefault(bank, List.of()))
-                  : gateway.handle(steerer.apply(request), data.size(), allowed);
+                  : hardware.atGateway(
+                      allNames().indexOf(bank),
+                      request,
+                      () -> gateway.handle(steerer.apply(request), data.size(), allowed));
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           listener.accept(request, reply);
           return reply;

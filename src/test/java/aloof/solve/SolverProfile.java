@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  * which is a cold run that changes nothing. With -Drandom=true a night deletes at random. With
  * -Drounds=true it prints each round, with -Dpasses='01|14' each of those banks' passes, and with
  * -Dcpu=true the rungs' times are CPU times. With -Douter=0.01 it holds only that share, the {@link
- * Outskirts}.
+ * Outskirts}. With -Dslow=2 the later nights take twice their time on the machines of {@link
+ * SlowMotion}.
  */
 public final class SolverProfile {
   private static final Logger SOLVER_LOG = Logger.getLogger("aloof.solve");
@@ -64,13 +65,17 @@ public final class SolverProfile {
             records,
             new BankShares(sizes),
             new Timeline(Integer.getInteger("days", Timeline.DEFAULT_DAYS)));
+    var slow = new SlowMotion(sizes);
+    int slowBy = Integer.getInteger("slow", 1);
     MemoryConsortium consortium =
-        new MemoryConsortium(
-            Generator.SCHEMA,
-            sizes,
-            Boolean.getBoolean("cpu")
-                ? new CpuClock()
-                : new ThreadScheduler(Integer.getInteger("threads", 1)));
+        slowBy > 1
+            ? new MemoryConsortium(Generator.SCHEMA, sizes, slow, slow)
+            : new MemoryConsortium(
+                Generator.SCHEMA,
+                sizes,
+                Boolean.getBoolean("cpu")
+                    ? new CpuClock()
+                    : new ThreadScheduler(Integer.getInteger("threads", 1)));
 
     consortium.cap = Long.getLong("cap", -1);
     String outer = System.getProperty("outer");
@@ -89,6 +94,7 @@ public final class SolverProfile {
       if (step.equals("night") || step.equals("nextday")) {
         days.next(!Boolean.getBoolean("random"));
       }
+      slow.slowBy(step.startsWith("n") ? slowBy : 1);
       var question =
           Question.newBuilder()
               .setTop(Integer.getInteger("top", 1000))
@@ -105,6 +111,9 @@ public final class SolverProfile {
               .setMethod(step.equals("classic") ? Question.Method.CLASSIC : Question.Method.LADDER)
               .setBatch(Integer.getInteger("m", 0)),
           records);
+      if (slowBy > 1) {
+        System.out.println("  " + slow.report());
+      }
     }
   }
 
@@ -187,7 +196,8 @@ public final class SolverProfile {
                 .map(phase -> String.format("%s %.2f", phase.getName(), phase.getSeconds()))
                 .toList());
     System.out.printf(
-        "  %d calls a node, %.1f MB inside a bank%n",
+        "  %d copies, %d calls a node, %.1f MB inside a bank%n",
+        progress.getCopies(),
         consortium.nodeCalls.sumThenReset()
             / consortium.data.size()
             / consortium.data.getFirst().size(),
