@@ -29,6 +29,12 @@ public final class Codec {
   /** The most candidates in one {@code Sealed}. One that is needed keeps all alive. */
   public static final int SEALED_TOGETHER = 16;
 
+  /**
+   * An upper bound travels without so many bits of its float32 distance. That adds under 0.025%,
+   * and the rise from one of a list to the next mostly fits a byte.
+   */
+  private static final int DROPPED_BITS = 11;
+
   private Codec() {}
 
   /** Whether a bank can answer only with the run's key. */
@@ -84,16 +90,21 @@ public final class Codec {
     return points;
   }
 
-  /** Upper bounds travel as float32 distances, rounded up, at half the size. */
+  /** Upper bounds are rounded up. One that has travelled before stays as it is. */
   public static Distances distances(List<double[]> lists, boolean exhaustive) {
     var message = Distances.newBuilder();
     for (double[] list : lists) {
       message.addCounts(list.length);
+      int last = 0;
       for (double square : list) {
         if (exhaustive) {
           message.addSquares(square);
         } else {
-          message.addUppers(upper(square));
+          // Floats from 0 to infinity have the order of their bits.
+          int code =
+              Math.ceilDiv(Float.floatToRawIntBits(Math.abs(upper(square))), 1 << DROPPED_BITS);
+          message.addUppers(code - last);
+          last = code;
         }
       }
     }
@@ -115,11 +126,14 @@ public final class Codec {
     List<double[]> lists = new ArrayList<>(queries);
     for (int q = 0, at = 0; q < queries; q++) {
       double[] list = message.getCounts(q) == 0 ? Squares.NONE : new double[message.getCounts(q)];
-      for (int i = 0; i < list.length; i++, at++) {
-        list[i] =
-            exhaustive
-                ? message.getSquares(at)
-                : (double) message.getUppers(at) * message.getUppers(at);
+      for (int i = 0, code = 0; i < list.length; i++, at++) {
+        if (exhaustive) {
+          list[i] = message.getSquares(at);
+        } else {
+          code += message.getUppers(at);
+          double distance = Float.intBitsToFloat(code << DROPPED_BITS);
+          list[i] = distance * distance;
+        }
       }
       lists.add(list);
     }
