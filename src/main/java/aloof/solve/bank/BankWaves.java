@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ final class BankWaves extends BankPart {
   private final Answerer answerer;
   private final Shrinkage shrinkage = new Shrinkage();
   private @Nullable Cascade cascade;
+
+  /** Work at home that takes its turn between the hub's steps. */
+  private @Nullable CompletableFuture<Boolean> preparing;
 
   /** While any bank forecasts, which goes by all verdicts. */
   private volatile boolean showsAll;
@@ -167,6 +171,10 @@ final class BankWaves extends BankPart {
   }
 
   private AdvanceReply next(BankRequest request, RunKey key) {
+    if (preparing != null && preparing.isDone()) {
+      var _ = view.scheduler().join(preparing);
+      preparing = null;
+    }
     Advance order = request.getAdvance();
     EntryMessage shared = request.getGuidance().getCutoff();
     showsAll = order.getWave().getSenders() > 0;
@@ -199,9 +207,32 @@ final class BankWaves extends BankPart {
                         keepsakes.next(
                             order.getWave().getSenders() > 0 || isThorough(order.getWave())));
     parcel.ifPresent(this::note);
+    parcel.ifPresent(sent -> prepare(sent, order.getWave()));
     return parcel.isPresent()
         ? AdvanceReply.newBuilder().setBatch(sealed(parcel.get(), key)).build()
         : AdvanceReply.newBuilder().setReport(end(order.getWave(), shared)).build();
+  }
+
+  /**
+   * A first wave's scores wait for the slowest of all machines, while a large bank has rungs to
+   * climb.
+   */
+  private void prepare(Cascade.Parcel sent, Wave order) {
+    if (preparing == null
+        && sent.batch().getPurpose() == Batch.Purpose.SCORE
+        && order.getRound() == 0
+        && chooser.level(order) > 0) {
+      preparing =
+          view.scheduler()
+              .fork(
+                  "prepare a wave",
+                  () ->
+                      turns.take(
+                          () -> {
+                            chooser.prepare(order);
+                            return true;
+                          }));
+    }
   }
 
   private void note(Cascade.Parcel parcel) {

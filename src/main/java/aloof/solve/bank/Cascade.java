@@ -19,8 +19,11 @@ import java.util.stream.DoubleStream;
  * exactly. Only those that stay open go on, sealed anew. For one thread at a time.
  */
 final class Cascade {
-  /** The shares of the other banks' records that each rung has probed in all. */
-  private static final double[] REACHES = {1 / 32.0, 1 / 8.0, 1 / 2.0, 1};
+  /**
+   * The shares of the other banks' records that each rung has probed in all. A rung of 1/32 spared
+   * too few probes to pay for its trip.
+   */
+  private static final double[] REACHES = {1 / 8.0, 1 / 2.0, 1};
 
   /** For fewer candidates, the trips to the hub cost more than the probes that they could spare. */
   private static final int FEW = 64;
@@ -90,6 +93,9 @@ final class Cascade {
    */
   Optional<Parcel> next(DoubleSupplier exactFloor) {
     int last = reaches.length - 1;
+    if (turn == 0) {
+      gather(HomeLadder.READY + last);
+    }
     for (; due.isEmpty() && turn < last + searches; turn++) {
       int rung = Math.min(turn, last);
       int step = HomeLadder.READY + rung;
@@ -103,6 +109,18 @@ final class Cascade {
           .forEach(part -> due.add(parcel(part, rung, chosen.size())));
     }
     return Optional.ofNullable(due.poll());
+  }
+
+  /** A few that wait on different rungs start again together, which takes one trip. */
+  private void gather(int exactStep) {
+    List<Contender> waiting =
+        contenders.left.stream()
+            .filter(one -> !one.exact && one.step >= HomeLadder.READY && one.step < exactStep)
+            .filter(one -> !isCenter(one) && isDue(one, floor))
+            .toList();
+    if (waiting.size() < FEW) {
+      waiting.forEach(Cascade::restart);
+    }
   }
 
   private Parcel parcel(List<Contender> records, int rung, int together) {

@@ -90,6 +90,10 @@ final class Chooser {
     k = view.k();
   }
 
+  static boolean isThin(BankView view) {
+    return THIN * view.listable() < view.records();
+  }
+
   /** The likely scores of those that have left or are ready. */
   Histogram expected(Wave wave) {
     Histogram scores = new Histogram();
@@ -172,6 +176,11 @@ final class Chooser {
     return wave.getRound() == 0
         ? 0
         : Math.min(wave.getLevel(), ownLevel(wave, wave.getRound() + 1));
+  }
+
+  /** Takes the records that the next wave is likely to want up the rungs at home. */
+  void prepare(Wave wave) {
+    home.climb(width(wave.toBuilder().setRound(1).build()), () -> level(wave), _ -> true);
   }
 
   /** How many leave in a first wave, whatever the other banks' bounds. */
@@ -309,7 +318,7 @@ final class Chooser {
             due, contenders.open().filter(one -> one.isReady() && gate.allows(one, wave)), k),
         wave);
     nominees.release();
-    if (THIN * view.listable() < view.records()) {
+    if (isThin(view)) {
       due.forEach(one -> one.alone = !one.nominee);
     }
     counted = List.of();

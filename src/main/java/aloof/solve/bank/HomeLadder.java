@@ -68,6 +68,14 @@ final class HomeLadder {
   /** No probe's bound is trusted to be nearer than this share to the score at home. */
   private static final double TRUSTED = 0.985;
 
+  /**
+   * All banks wait for a wave's searches of those, so it has only this many unless probes are so
+   * loose.
+   */
+  private static final int MOST_DOUBTFUL = 128;
+
+  private static final double LOOSE = 0.95;
+
   private final BankView view;
   private final int k;
   private final boolean lasting;
@@ -107,6 +115,20 @@ final class HomeLadder {
 
   /** The best so many that are ready and over the floor, or all if there are fewer. */
   List<Contender> ready(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
+    for (int searched = 0; ; ) {
+      List<Contender> best = climb(wanted, floor, among);
+      List<Contender> doubtful =
+          doubtful(best, Math.max(floor.getAsDouble(), view.cutoff().score()), searched);
+      if (doubtful.isEmpty()) {
+        return best;
+      }
+      search(doubtful);
+      searched += doubtful.size();
+    }
+  }
+
+  /** The same without the exact searches that only spare disclosures. */
+  List<Contender> climb(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
     inflow.catchUp();
     // For the shards, and then for each rung.
     double[] widths = new double[1 + READY];
@@ -123,14 +145,9 @@ final class HomeLadder {
       boolean ordered =
           best.size() == wanted && (wanted == 1 || best.get(best.size() / 2 - 1).bound > bar);
       if (rest < bar || (ordered && bar >= NEARLY * rest) || inflow.isUnchecked()) {
-        List<Contender> doubtful = doubtful(best, least);
-        if (doubtful.isEmpty()) {
-          return best;
-        }
-        search(doubtful);
-      } else {
-        pass(bar, widths);
+        return best;
       }
+      pass(bar, widths);
     }
   }
 
@@ -138,13 +155,17 @@ final class HomeLadder {
    * Those that an exact search may well keep at home. It costs ten probes and more, and takes about
    * 1% off a bound, so the others leave without one. A few get theirs anyway, which shows how much.
    */
-  private List<Contender> doubtful(List<Contender> ready, double floor) {
+  private List<Contender> doubtful(List<Contender> ready, double floor, int searched) {
     List<Contender> unsearched = ready.stream().filter(one -> !one.searched).toList();
     if (kept.size() < LEAST_BEAM || unsearched.size() <= LEAST_BEAM) {
       return unsearched.reversed().stream().limit(LEAST_BEAM).toList();
     }
-    double share = Math.min(TRUSTED, Quantiles.median().compute(kept));
-    return unsearched.stream().filter(one -> share * one.bound <= floor).toList();
+    double median = Quantiles.median().compute(kept);
+    double share = Math.min(TRUSTED, median);
+    return unsearched.reversed().stream()
+        .filter(one -> share * one.bound <= floor)
+        .limit(median < LOOSE ? Long.MAX_VALUE : Math.max(0, MOST_DOUBTFUL - searched))
+        .toList();
   }
 
   /** No record that isn't ready has a higher bound. */

@@ -34,6 +34,9 @@ final class Keepsakes {
   /** A candidate is worth showing if so many of its neighbors at home were open too. */
   private static final int COMPANY = 2;
 
+  /** In a thin window it takes one of so many. Two are there by chance, and then settle little. */
+  private static final int THIN_COMPANY = 8;
+
   private final BankView view;
   private final Question question;
   private final int k;
@@ -158,7 +161,8 @@ final class Keepsakes {
     Stream.concat(contenders.left.stream(), contenders.open().filter(Contender::isReady))
         .limit(CandidateLog.window(view.schema().size()))
         .forEach(one -> points.add(one.point));
-    List<Company> all = candidates.stream().map(one -> new Company(one, k)).toList();
+    int enough = Chooser.isThin(view) ? Math.max(COMPANY, k / THIN_COMPANY) : COMPANY;
+    List<Company> all = candidates.stream().map(one -> new Company(one, k, enough)).toList();
     points.within(all, 0, points.size());
     return all.stream().filter(Company::isEnough).map(company -> company.one).toList();
   }
@@ -166,17 +170,19 @@ final class Keepsakes {
   private static final class Company implements FilteredPoints.Query {
     final Contender one;
     private final double radius;
+    private final int enough;
 
     /** With itself. */
     private int count;
 
-    Company(Contender one, int k) {
+    Company(Contender one, int k, int enough) {
+      this.enough = enough;
       this.one = one;
       radius = Squares.radius(one.home, k);
     }
 
     boolean isEnough() {
-      return count > COMPANY;
+      return count > enough;
     }
 
     @Override

@@ -241,6 +241,17 @@ public final class Hub {
 
   /** The banks first count the records that they have ready, and then send the highest of all. */
   private List<WaveReport> wave(Wave.Builder wave) {
+    if (sizer.isUsual()) {
+      // Each bank knows its part of this wave, so none waits for the slowest to count.
+      keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
+      IntFunction<WaveReport> count = task(wave.clone().setCounting(true), _ -> 0);
+      IntFunction<WaveReport> release = task(wave, _ -> 0);
+      return withAll(
+          bank -> {
+            var _ = count.apply(bank);
+            return release.apply(bank);
+          });
+    }
     keeper.clock().enter(Phase.BOUNDS);
     List<WaveReport> counts = send(wave.clone().setCounting(true), _ -> 0);
     if (counts.stream().noneMatch(WaveReport::getOpen) && !Reuse.servesAgain(question)) {
@@ -298,23 +309,26 @@ public final class Hub {
 
   /** Returns once every bank has done what the order says. */
   private List<WaveReport> send(Wave.Builder order, IntUnaryOperator most) {
+    return withAll(task(order, most));
+  }
+
+  private IntFunction<WaveReport> task(Wave.Builder order, IntUnaryOperator most) {
     Wave wave = order.setNumber(++orders).build();
     EntryMessage cutoff = standings.cutoff();
     double neighbors = (double) total(BeginReply::getNeighborhood);
     double listable = (double) Math.max(1, total(BeginReply::getListable));
     long sections = total(BeginReply::getSections);
-    return withAll(
-        bank ->
-            drive(
-                brokers.get(bank),
-                wave.toBuilder()
-                    .setMost(most.applyAsInt(bank))
-                    .setLeast(thrift.least(calls.names.get(bank)))
-                    .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank)))
-                    .setShare((double) banks.get(bank).getNeighborhood() / neighbors)
-                    .setListableShare((double) banks.get(bank).getListable() / listable)
-                    .setForeignSections((int) sections - banks.get(bank).getSections()),
-                cutoff));
+    return bank ->
+        drive(
+            brokers.get(bank),
+            wave.toBuilder()
+                .setMost(most.applyAsInt(bank))
+                .setLeast(thrift.least(calls.names.get(bank)))
+                .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank)))
+                .setShare((double) banks.get(bank).getNeighborhood() / neighbors)
+                .setListableShare((double) banks.get(bank).getListable() / listable)
+                .setForeignSections((int) sections - banks.get(bank).getSections()),
+            cutoff);
   }
 
   /** Serves one bank's batches until it has ended the wave. */

@@ -178,6 +178,11 @@ final class Sizer {
     return usual.map(last -> rise * last.ownCutoffs().getOrDefault(bank, 0.0)).orElse(0.0);
   }
 
+  /** Whether this is a first wave in which each bank sends part of what it usually does. */
+  boolean isUsual() {
+    return round == 0 && usual.isPresent();
+  }
+
   /** Whether a bank forecasts. */
   boolean isDoubted() {
     return doubted;
