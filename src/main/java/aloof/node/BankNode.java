@@ -168,7 +168,7 @@ public final class BankNode {
     solver.timeWith(recorder);
 
     new RecordService(holdings).serve(endpoint);
-    new RecordScanner(holdings, night, scheduler).serve(endpoint);
+    new RecordScanner(holdings, indexer.store(), night, scheduler).serve(endpoint);
     new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
     new PieceService(name, store, slices, follower, sweeper, peers, scheduler).serve(endpoint);

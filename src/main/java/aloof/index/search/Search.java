@@ -2,6 +2,7 @@ package aloof.index.search;
 
 import aloof.index.build.Boxes;
 import aloof.kernel.Tables;
+import aloof.model.Squares;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -165,6 +166,15 @@ public final class Search {
       found.addAll(sweep(part, k, null));
     }
     return found;
+  }
+
+  /** Exactly a point's k nearest records. The probe's radius keeps the sweep short. */
+  public List<Neighbor> exactAfterProbe(double[] point, int k) {
+    Probe probe = new Probe(Climber.probeCells(1, k), true);
+    List<Neighbor> near =
+        near(List.of(new Query(point, Double.POSITIVE_INFINITY)), k, probe, false).getFirst();
+    double square = Squares.radius(Neighbor.squares(near), k);
+    return exact(List.of(new Query(point, square)), k).getFirst();
   }
 
   private int sweepSize() {

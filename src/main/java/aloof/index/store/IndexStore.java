@@ -153,6 +153,15 @@ public final class IndexStore {
     return cold ? temporaryFor(run).open(shard, run, true) : open(shard, run, false, true);
   }
 
+  /** The index of a shard outside a run, unless that needs a build. */
+  public Optional<Index> openKept(Shard shard) {
+    Slot slot = slots().get(shard.partitions());
+    Slot.Kept kept = slot == null ? null : slot.kept();
+    return slot == null || kept == null || !kept.serves(shard.schema())
+        ? Optional.empty()
+        : slot.turns.take(() -> unswept(() -> reuse(slot, shard, 0)));
+  }
+
   private synchronized IndexStore temporaryFor(long run) {
     if (lastTemporary == null || lastTemporary.getKey() != run) {
       lastTemporary = Map.entry(run, temporary());
@@ -205,7 +214,7 @@ public final class IndexStore {
     return index;
   }
 
-  private Index unswept(Supplier<Index> build) {
+  private <T> T unswept(Supplier<T> build) {
     return folder == null ? build.get() : folder.unswept(build::get);
   }
 

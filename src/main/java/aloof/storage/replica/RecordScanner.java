@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.chore.Night;
 import aloof.chore.Stage;
+import aloof.index.search.Index;
+import aloof.index.search.Search;
+import aloof.index.store.IndexStore;
+import aloof.index.store.Shard;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.TimeWindows;
+import aloof.model.Unavailable;
 import aloof.proto.RecordHits;
 import aloof.proto.RecordSearch;
 import aloof.rpc.Endpoint;
@@ -20,15 +25,21 @@ import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A node's side of an analyst's search. It reads the pieces on one core and keeps no index, so a
- * load costs no more for it, and an erased record leaves nothing behind.
+ * A node's side of an analyst's search, on one core. Attributes have no index, so a load costs no
+ * more for them, and an erased record leaves nothing behind. The nearest come from the solver's
+ * index if the node has one of just these partitions, and otherwise from the pieces too.
  */
-public record RecordScanner(NodeHoldings holdings, Night night, Scheduler scheduler) {
+public record RecordScanner(
+    NodeHoldings holdings, IndexStore indexes, Night night, Scheduler scheduler) {
   /** While a night computes, a search rests so many times as long as it works. */
   private static final int REST = 3;
+
+  /** Reading more ids one by one would be no quicker than a scan. */
+  private static final int MOST_SEARCHED = 20_000;
 
   public void serve(Endpoint endpoint) {
     endpoint.serve(
@@ -47,11 +58,52 @@ public record RecordScanner(NodeHoldings holdings, Night night, Scheduler schedu
       yielding(pieces.reversed(), piece -> match(search.getSharing(), piece, hits));
     } else {
       Schema schema = Schema.from(search.getNearest().getSchema());
-      yielding(
-          new SchemaFit(schema).view(pieces),
-          piece -> measure(search.getNearest(), schema.scales(), piece, hits));
+      List<LiveRows> rows = new SchemaFit(schema).view(pieces);
+      var shard =
+          new Shard(
+              search.getPartitionsList().stream().sorted().toList(),
+              search.getPosition(),
+              rows,
+              schema);
+      Optional<Hits> indexed = byIndex(search, shard);
+      if (indexed.isPresent()) {
+        return indexed.get().toMessage();
+      }
+      yielding(rows, piece -> measure(search.getNearest(), schema.scales(), piece, hits));
     }
     return hits.toMessage();
+  }
+
+  private Optional<Hits> byIndex(RecordSearch search, Shard shard) {
+    try {
+      return indexes
+          .openKept(shard)
+          .flatMap(index -> nearest(index, search.getNearest(), search.getLimit()));
+    } catch (Unavailable _) {
+      // The pieces are the truth.
+      return Optional.empty();
+    }
+  }
+
+  /** Empty if too many tie for the last place, which goes by id. */
+  private Optional<Hits> nearest(Index index, RecordSearch.Nearest wanted, int limit) {
+    double[] point = Doubles.toArray(wanted.getPointList());
+    RecordId self = new RecordId(wanted.getId());
+    Search search = new Search(index, scheduler);
+    for (int k = limit + 2; k <= MOST_SEARCHED; k *= 4) {
+      List<Search.Neighbor> near = search.exactAfterProbe(point, k);
+      Hits hits = new Hits(limit);
+      for (Search.Neighbor one : near) {
+        RecordId id = index.id(one.ref());
+        if (!id.equals(self)) {
+          hits.offer(id, Math.sqrt(one.square()));
+        }
+      }
+      if (near.size() < k || Math.sqrt(near.getLast().square()) > hits.worst()) {
+        return Optional.of(hits);
+      }
+    }
+    return Optional.empty();
   }
 
   private <T> void yielding(List<T> pieces, Consumer<T> step) {
