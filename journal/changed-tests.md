@@ -221,3 +221,31 @@ The tester, a model that wrote none of them, read every replaced line of the tes
 | The tests and planted bugs that ask for the old rounds | As strict, but they no longer say anything of the default. `SolverBugs` plants their like in the waves |
 | `ApiTest`, `PageTest`, `SignInPageTest`, `CasesPageTest` | Follow the Search page and scores against older neighbors. `ApiTest` leaves the two routes of `find` to other tests |
 | The rest of the two tables above | As strict |
+
+## When the old drivers were deleted
+
+Their deleter, a model, lists these for a second reading. A ported test keeps its data and seeds unless its row says otherwise.
+
+| Test that went | Its behavior is now tested by |
+|---|---|
+| `FirstFloorTest` | `WaveOrdersTest`: the same list gives a recall from 980, and none if cold. A window's first level has the next row |
+| `FullerWindowTest` | `WaveOrdersTest`: a peak day's first level is over the last cut-off |
+| `LateCheckTest` | `WaveOrdersTest`: a check of the proofs whose last page is lost is repeated |
+| `RandomPlansTest` | `WaveOrdersTest`: the same 40 seeds, with random levels, sizes, lots, beams and cells in place of random plans and regions. The rung `own group` and pulls no longer exist |
+| `WavesTest` | `LargeBankInWavesTest`: four of 30 nodes die on a later rung |
+| `RegionSearchTest` | `NearPointsTest` has its four cases of that class unchanged, with the known bug. The two of `RegionMap` go with it |
+| `JudgedCandidatesTest`, and the windows of `CandidateLogTest` and `SealedLogTest` | `PublishedTest`, with 1,024 features since it needs a schema, and the sweep `in-waves` with a window of 16. No log of candidates is copied any more: each message brings its values |
+| `SealedLogTest`: the credit, and the four planted overdrafts | `WaveOrdersTest`: a hub that asks for every record gets only the credit. The planted "wave beyond the credit" and "failover that renews the credit" |
+| `NodeSolverTest`: a step that outlived its call; a pull's size | The same test, with a probe that goes on without the fork's own section; a lift's size at 1,000 neighbors |
+| `NodeSolverTest`: a region's heap | `ladderRunsCountTogether`. A node holds no other node's records |
+| `RunEndTest`, `SimulationTest`: a record lost before its region | Their cases between shard and gateway, which were there already |
+| `SealingTest`: values in the open in `News` and `Measure` | No message to a bank has a field for them now, which `PrivacyPageTest` checks. Unsealed bytes in an inquiry still fail the run. The scores' cases tamper with inquiries |
+| `GatewayTest`: a bug is reported | The same test, with a malformed token for the bug |
+| `TrafficRecordTest`, `LostEntriesTest`, `CheckerTest`, `BorderWatch`, `TrafficRules`, `VoucherWatch` | The same checks on batches and inquiries. `BorderWatch` now looks for fingerprints in the waves' bounds too, which it had not. No message claims that a record is known, so that check is gone |
+| `CutsTest` | `SpreadTest` and `LastingCutsTest`. A fork goes around a peer that it can't reach, so the gateway keeps no count of cuts |
+| `PassesTest` | A gateway has no passes of its own. `WaveFaultsTest` has hubs that reach a gateway before its `Begin` |
+| `DescentTest` | `WaveOrdersTest` and `DayWavesTest` for the first level, and `SolverNightsTest` and `HomeFloorTest` for what lots let out. Its floors and turns have no counterpart |
+| `BankLadderTest` | `SolverCasesTest.aLargeNodeSearchesExactlyForFewNearMisses`, whose limit the waves [missed when they became the default](#when-the-waves-became-the-default) |
+| `MutualBoundsTest` | Open records no longer bound each other at home. `SolverNightsTest` limits what thinly spread ones disclose, and "a record is its own neighbor at home" is planted |
+| `FullRegionTest` | `LowFloorTest`, for a low floor on a small heap. **Not as strict:** a region had a limit on its open records, and [a gateway has none](waves.md#what-is-left) |
+| The sweeps `in-rounds`, `small-waves` and `small-windows`, and 13 more planted bugs in the old drivers | `in-waves`, and the bugs of `SolverBugs` and `InWaves`. "A wave that asks a node again" is "near sections that are probed twice" |

@@ -12,3 +12,5 @@
 It fails if nothing clears them.
 
 **Cost** None.
+
+That code and its test have since [been deleted](../changed-tests.md#when-the-old-drivers-were-deleted).

@@ -8,3 +8,5 @@ We infer that the old leader's confirmation arrived after the new leader's guida
 A leader that would fail so now first makes one check. The bank could instead go on asking, but then every run's surveys would change. `LateCheckTest` failed first, and the seed passes.
 
 That sweep had seeds 930000 to 931199, and 1,195 passed. Three [waited for a scrub](storage-abandoned-run-holds-scrub.md), and one [had a load refused](storage-relay-to-forgotten-machine-refuses-load.md).
+
+That code and its test have since [been deleted](../changed-tests.md#when-the-old-drivers-were-deleted).

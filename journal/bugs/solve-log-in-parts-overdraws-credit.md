@@ -10,3 +10,5 @@ A repeated request to disclose that met such a state failed the run. With 1,000 
 **Test.** `SealedLogTest.noPartOfALongLogLeavesABankLessCreditThanTheCoordinatorHad` failed before.
 
 **Cost.** None: the verdicts needed as many parts before.
+
+That code and its test have since [been deleted](../changed-tests.md#when-the-old-drivers-were-deleted).

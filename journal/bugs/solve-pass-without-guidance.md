@@ -10,3 +10,5 @@ Every survey carries guidance, so this takes a double failover: a new gateway dr
 **Test.** `PassesTest.noWorkBeginsBeforeTheFirstGuidance` failed before.
 
 **Cost.** None.
+
+That code and its test have since [been deleted](../changed-tests.md#when-the-old-drivers-were-deleted).

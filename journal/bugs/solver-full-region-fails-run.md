@@ -13,3 +13,5 @@ room.
 passed without the fix: with 6,000 records no climb was needed once the region was full. The tester's script passes.
 
 **Cost** A region can hold its limit of open records beside its candidates.
+
+That code and its test have since [been deleted](../changed-tests.md#when-the-old-drivers-were-deleted).

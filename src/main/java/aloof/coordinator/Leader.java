@@ -12,7 +12,6 @@ import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.solve.consortium.Outcome;
 import aloof.solve.consortium.RunGroup;
-import aloof.solve.plan.MeasuredPlanner;
 import aloof.timeline.Usage;
 import com.google.common.collect.Streams;
 import java.time.Duration;
@@ -105,7 +104,7 @@ final class Leader {
     List<CompletableFuture<Outcome>> outcomes =
         group.getFirst().getQuestion().getMethod() == Question.Method.SCORE
             ? started.stream().map(driver -> lead.scheduler.fork("score", driver::score)).toList()
-            : new RunGroup(members, MeasuredPlanner::new, lead.scheduler).start();
+            : new RunGroup(members, lead.scheduler).start();
     Streams.forEachPair(
         started.stream(),
         outcomes.stream(),

@@ -264,10 +264,7 @@ final class RunHost {
       reply =
           question.getMethod() == Question.Method.SCORE
               ? scorer.handle(whole, scores.subjects(run))
-              : solver.handle(
-                  whole,
-                  run.getTally().getBanksCount(),
-                  Duration.ofMillis(run.getDeadline() - run.getRequestedAt()));
+              : solver.handle(whole, Duration.ofMillis(run.getDeadline() - run.getRequestedAt()));
     } finally {
       // If the run was forgotten meanwhile, this call may have brought its state back.
       hold(question.getRun());

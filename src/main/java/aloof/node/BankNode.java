@@ -22,7 +22,6 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.solve.local.PassingSolver;
 import aloof.solve.local.Rehearsal;
-import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.shard.Holdings;
 import aloof.solve.shard.NodeSolver;
@@ -162,8 +161,7 @@ public final class BankNode {
                 indexer.store(),
                 proofs,
                 (node, request) ->
-                    BankCalls.solve(network, follower.view().placement(), node, request),
-                MeasuredPlanner::new),
+                    BankCalls.solve(network, follower.view().placement(), node, request)),
             scheduler);
     solver.timeWith(recorder);
 
@@ -347,8 +345,7 @@ public final class BankNode {
                             follower.view().placement(),
                             BankCalls.BACKTEST,
                             node,
-                            request),
-                    MeasuredPlanner::new),
+                            request)),
             scheduler);
     endpoint.serve(
         BankCalls.BACKTEST, (_, request) -> night.duringRun(() -> passing.handle(request)));

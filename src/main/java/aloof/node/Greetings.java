@@ -18,7 +18,7 @@ record Greetings(Placement placement, Network network, Scheduler scheduler) {
 
   private static final int CALLS_A_BURST = 16;
 
-  /** Regions call all shards, and a handshake with each of 59 takes a fresh process seconds. */
+  /** Handshakes with 59 peers take a fresh process seconds. */
   void toPeers() {
     for (BankMachine peer : placement.candidates(0)) {
       var _ = greet(peer.getName());

@@ -33,10 +33,10 @@ import aloof.proto.CatalogHead;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
+import aloof.proto.Identify;
 import aloof.proto.Incarnations;
 import aloof.proto.LedgerCommand;
 import aloof.proto.LinkHello;
-import aloof.proto.Measure;
 import aloof.proto.Points;
 import aloof.proto.PositionMark;
 import aloof.proto.Question;
@@ -314,11 +314,11 @@ class GatewayTest {
     ledger.change(SnapshotRecord.newBuilder().setVersion(1).addBanks("a"));
     ledger.change(run());
     sync(1L);
-    // No candidate has arrived, so there is none at this place.
+    // A token has four bytes.
     var request =
         BankRequest.newBuilder()
             .setQuestion(QUESTION)
-            .setMeasure(Measure.newBuilder().addCandidates(5));
+            .setIdentify(Identify.newBuilder().addTokens(ByteString.EMPTY));
     assertTrue(call(ToBank.newBuilder().setSolve(request).setPin(pin)).hasBroken());
     assertTrue(solve(QUESTION).hasBroken());
   }

@@ -56,6 +56,14 @@ class PrivacyPageTest {
     assertFalse(sent.contains(Points.getDescriptor()));
   }
 
+  /** They could be anyone's, such as points that are chosen to locate a record. */
+  @Test
+  void norCanItBeSentAny() {
+    Set<Descriptor> received = new HashSet<>();
+    reachable(received, ToBank.getDescriptor());
+    assertFalse(received.contains(Points.getDescriptor()));
+  }
+
   @Test
   void onlyTheEgressWritesToTheLink() {
     Set<String> writers =

@@ -3,8 +3,9 @@ package aloof.gateway;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import aloof.proto.BankRequest;
 import aloof.proto.Crossing;
+import aloof.proto.Inquiries;
+import aloof.proto.Inquiry;
 import aloof.proto.Points;
 import aloof.proto.Sealed;
 import com.google.common.primitives.Bytes;
@@ -25,18 +26,18 @@ class TrafficRecordTest {
     Crossing.Builder sent = Crossing.newBuilder().setSealedValues(points);
     sent.getSentBuilder()
         .getSolvedBuilder()
-        .getDiscloseBuilder()
-        .addTokens(ByteString.copyFromUtf8("1"))
-        .addSealed(sealed);
+        .getAdvanceBuilder()
+        .getBatchBuilder()
+        .addTokens(1)
+        .setSealed(sealed);
     Crossing.Builder received = Crossing.newBuilder();
-    BankRequest.Builder request = received.getReceivedBuilder().getSolveBuilder();
-    request.getNewsBuilder().setPoints(points).addSealed(sealed).addJudged(0).addVerdicts(7);
-    request.getMeasureBuilder().setLimit(3).addSealed(sealed);
+    Inquiries.Builder request = received.getReceivedBuilder().getSolveBuilder().getInquireBuilder();
+    request.addInquiriesBuilder().setSealed(sealed).addScores(7);
+    request.addInquiriesBuilder().setLimit(3).setSealed(sealed);
     var record = new TrafficRecord(dir.resolve("log"));
     record.accept(sent.build());
     record.accept(received.build());
-    request.getNewsBuilder().clearPoints().clearSealed();
-    request.getMeasureBuilder().clearSealed();
+    request.getInquiriesBuilderList().forEach(Inquiry.Builder::clearSealed);
     assertEquals(List.of(sent.build(), received.build()), TrafficRecord.read(dir.resolve("log")));
   }
 

@@ -33,8 +33,7 @@ final class AllowedFields {
           "BankPolicy cap budget points scores member_runs agreed allowance trial configured configured_cap spare_night new_defaults late_defaults fine_windows",
           "AgreedList questions",
           "AgreedQuestion top neighbors window_hours classic per_bank neighbors_before_hours late_hours",
-          "BankReply bank attempt serial candidates verdicts hopeless lacks_points survey disclose measure"
-              + " certify identify vouchers done keys begin advance answers",
+          "BankReply bank attempt serial hopeless certify identify vouchers done keys begin advance answers",
           "RungCount name settled open seconds",
           // A bank's own times: fixed codes and means, without its machines.
           "Times spans load pause run",
@@ -47,8 +46,6 @@ final class AllowedFields {
           "Question run snapshot top neighbors method cold batch",
           "CutSnapshot key deadline_millis",
           // Bounds, distances without ids, and digests.
-          "SurveyReply records neighborhood records_in_window bounds rungs costs number resting version groups frontier highest lone grouped logged awaits_check"
-              + " withheld limit scarce",
           "BeginReply records neighborhood listable sections layout unchecked features logged",
           "AdvanceReply batch report",
           "WaveReport scores open tied withheld limit waiting unchecked rungs ready depth expected"
@@ -57,18 +54,15 @@ final class AllowedFields {
           "Crowding centers repeats bound",
           "Answers answers",
           "Bins bins counts",
-          "Hint name worth radius group",
           "Distances counts squares uppers",
           "Vouchers handles needs sizes squares counts rings radii more",
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records window records_in_window own_digest own_length own_cutoff lateness",
           "Lateness records later_records places",
           // Candidates: the only values, and those sealed.
-          "DiscloseReply tokens sealed features bounds squares neighbors groups fresh hints logged"
-              + " orphaned_groups",
           "Batch tokens sealed purpose from to home goal trail",
           "Trail length digest",
-          "Sealed count values prints",
+          "Sealed count values",
           "KeyReply lacking id giver keys",
           "KeyOffer bank run key signature signer",
           // The only ids.

@@ -400,12 +400,8 @@ class CheckerTest {
     reply(ask.key(), reply -> reply.getIdentifyBuilder().addIds(RecordId.of(2).bytes()));
     assertBreaks(DISCLOSURE);
     Crossing.Builder survey = traffic.getFirst().toBuilder();
-    survey
-        .getReceivedBuilder()
-        .getSolveBuilder()
-        .getGuidanceBuilder()
-        .getCutoffBuilder()
-        .setScore(2);
+    survey.getReceivedBuilder().getSolveBuilder().getCutoffBuilder().setScore(2);
+
     traffic.add(survey.build());
     assertPasses();
   }
@@ -433,7 +429,6 @@ class CheckerTest {
     var two = Distances.newBuilder().addCounts(2).addSquares(1).addSquares(4);
     for (Consumer<BankReply.Builder> place :
         List.<Consumer<BankReply.Builder>>of(
-            reply -> reply.setMeasure(two),
             reply -> reply.getAnswersBuilder().addAnswers(two),
             reply -> reply.getAdvanceBuilder().getBatchBuilder().setHome(two))) {
       traffic.clear();

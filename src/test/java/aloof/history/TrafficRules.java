@@ -96,14 +96,14 @@ final class TrafficRules {
             crossing.getBank());
         BankRequest request = crossing.getReceived().getSolve();
         rules.questions.put(
-            new Call(crossing.getBank(), request.getNews().getAttempt(), request.getSerial()),
+            new Call(crossing.getBank(), request.getAttempt(), request.getSerial()),
             request.getQuestion());
-        if (request.hasGuidance()) {
+        if (request.hasCutoff()) {
           rules.cutoffs.put(
               new Part(crossing.getBank(), Long.toString(request.getQuestion().getRun())),
-              request.getGuidance().getCutoff().getScore());
+              request.getCutoff().getScore());
         }
-        if (request.hasDisclose() || request.hasAdvance()) {
+        if (request.hasAdvance()) {
           rules.unanswered.put(crossing.getBank(), crossing.getReceived().getCall(), request);
         }
       }
@@ -136,10 +136,7 @@ final class TrafficRules {
       return;
     }
     findings.require(
-        Stream.concat(
-                Replies.found(reply),
-                Stream.of(
-                    reply.getDisclose().getNeighbors(), reply.getAdvance().getBatch().getHome()))
+        Stream.concat(Replies.found(reply), Stream.of(reply.getAdvance().getBatch().getHome()))
             .flatMap(distances -> distances.getCountsList().stream())
             .allMatch(n -> n <= question.getNeighbors()),
         DISCLOSURE,
@@ -157,9 +154,7 @@ final class TrafficRules {
     int features = history.setup().scales().length;
     boolean whole =
         points.size() == features * tokens.size()
-            && Stream.concat(
-                    reply.getDisclose().getTokensList().stream(),
-                    reply.getAdvance().getReport().getScores().getTokensList().stream())
+            && reply.getAdvance().getReport().getScores().getTokensList().stream()
                 .allMatch(token -> token.size() == Integer.BYTES);
     findings.require(whole, DISCLOSURE, "%s sent values without tokens", part);
     List<String> log = logs.getOrDefault(part, List.of());
@@ -261,9 +256,6 @@ final class TrafficRules {
   /** How many records a request may add to the log. */
   private long mostLogged(String bank, BankRequest request) {
     Wave wave = request.getAdvance().getWave();
-    if (!request.hasAdvance()) {
-      return request.getDisclose().getCount();
-    }
     if (isRecall(wave)) {
       // Any that have left before.
       return leftIn(bank, _ -> true).size();

@@ -9,9 +9,7 @@ import aloof.proto.BankReply;
 import aloof.proto.BankTally;
 import aloof.proto.Batch;
 import aloof.proto.FromBank;
-import aloof.proto.Hint;
 import aloof.proto.LedgerCommand;
-import aloof.proto.News;
 import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -20,18 +18,13 @@ import aloof.proto.WaveReport;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.solve.CreditWatch;
-import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Histogram;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -61,24 +54,16 @@ final class BorderWatch implements World.Tap {
     /** The same, with those that a bank's loss has taken off its limits. */
     final SetMultimap<String, RecordId> everLeft = HashMultimap.create();
 
-    final SetMultimap<String, RecordId> leftAsNew = HashMultimap.create();
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
     final Set<Double> cutoffs = new HashSet<>();
 
-    /**
-     * The values of the new records that have left, and of those that any coordinator has judged.
-     */
-    final Multiset<List<Double>> fresh = HashMultiset.create();
-
-    final Multiset<List<Double>> judged = HashMultiset.create();
-
     /** New records that have reached no coordinator, by bank and token. */
-    final Table<String, ByteString, Sent> underWay = HashBasedTable.create();
+    final Table<String, ByteString, RecordId> underWay = HashBasedTable.create();
 
-    /** For a run in waves, by bank. */
+    /** By bank. */
     final Map<String, CreditWatch> credits = new HashMap<>();
 
-    /** The banks that have told a hub in waves that they have opened the snapshot. */
+    /** The banks that have told a hub that they have opened the snapshot. */
     final Set<String> opened = new HashSet<>();
 
     CreditWatch credit(String bank) {
@@ -94,22 +79,11 @@ final class BorderWatch implements World.Tap {
     }
   }
 
-  private record Sent(RecordId id, List<Double> values) {}
-
-  /** One coordinator's log, as far as any bank has been sent it. */
-  private static final class Heard {
-    final CandidateLog log = new CandidateLog(0, Question.Method.CLASSIC);
-    final Set<Integer> places = new HashSet<>();
-    final Multiset<List<Double>> judged = HashMultiset.create();
-    int verdicts;
-  }
-
   private final Simulation sim;
   private final World world;
   private final Referee referee;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
   private final Map<Long, Long> recordsOfRun = new HashMap<>();
-  private final Map<Long, Heard> attempts = new HashMap<>();
   private final Map<Long, Run> runs = new HashMap<>();
   private final Map<String, LimitWatch> limits = new HashMap<>();
 
@@ -146,12 +120,8 @@ final class BorderWatch implements World.Tap {
     }
     // Nobody knows of those any more, so no credit can count them.
     for (Run run : runs.values()) {
-      Collection<Sent> forgotten = run.underWay.row(site.name).values();
-      for (Sent sent : forgotten) {
-        run.everLeft.remove(site.name, sent.id());
-        run.leftAsNew.remove(site.name, sent.id());
-        run.fresh.remove(sent.values());
-      }
+      Collection<RecordId> forgotten = run.underWay.row(site.name).values();
+      run.everLeft.get(site.name).removeAll(forgotten);
       run.credit(site.name)
           .forget(
               run.underWay.row(site.name).keySet().stream()
@@ -168,26 +138,14 @@ final class BorderWatch implements World.Tap {
   @Override
   public void entering(Site site, ToBank message) {
     if (message.hasSolve()) {
-      News news = world.sealed.open(message.getSolve().getNews());
       Question question = message.getSolve().getQuestion();
       Run run = run(question.getRun());
-      questionOfAttempt.put(news.getAttempt(), question);
+      questionOfAttempt.put(message.getSolve().getAttempt(), question);
       run.credit(site.name).entering(message.getSolve());
       recordsOfRun.merge(
           question.getRun(), message.getSolve().getAdvance().getWave().getRecords(), Math::max);
-      if (message.getSolve().hasGuidance()) {
-        run.cutoffs.add(message.getSolve().getGuidance().getCutoff().getScore());
-      }
-      Heard heard = attempts.computeIfAbsent(news.getAttempt(), _ -> new Heard());
-      var _ = heard.log.append(news);
-      for (; heard.verdicts < heard.log.end().verdicts(); heard.verdicts++) {
-        int place = heard.log.verdict(heard.verdicts).place();
-        if (heard.log.get(place).fresh() && heard.places.add(place)) {
-          List<Double> values = Doubles.asList(heard.log.get(place).point());
-          heard.judged.add(values);
-          run.judged.setCount(
-              values, Math.max(run.judged.count(values), heard.judged.count(values)));
-        }
+      if (message.getSolve().hasCutoff()) {
+        run.cutoffs.add(message.getSolve().getCutoff().getScore());
       }
     }
   }
@@ -203,12 +161,7 @@ final class BorderWatch implements World.Tap {
     if (reply.hasIdentify()) {
       checkIds(site, question, reply.getIdentify().getIdsList());
     }
-    checkStandIns(reply.getSurvey().getBoundsList());
-    checkStandIns(reply.getDisclose().getBoundsList());
     checkStandIns(bounds(reply.getAdvance().getReport()));
-    if (reply.getDisclose().getTokensCount() > 0) {
-      checkCandidates(site, question, reply, sealed);
-    }
     if (reply.hasBegin()) {
       run(question.getRun()).opened.add(site.name);
     }
@@ -277,17 +230,15 @@ final class BorderWatch implements World.Tap {
   }
 
   private static List<ByteString> tokens(BankReply reply) {
-    return reply.hasDisclose()
-        ? reply.getDisclose().getTokensList()
-        : reply.getAdvance().getBatch().getTokensList().stream()
-            .map(token -> ByteString.copyFrom(Ints.toByteArray(token)))
-            .toList();
+    return reply.getAdvance().getBatch().getTokensList().stream()
+        .map(token -> ByteString.copyFrom(Ints.toByteArray(token)))
+        .toList();
   }
 
   private void checkBatch(Site site, Question question, BankReply reply, Points sealed) {
     Run run = run(question.getRun());
     List<RecordId> ids = records(site, reply);
-    List<double[]> points = checkValues(site, question, ids, sealed);
+    checkValues(site, question, ids, sealed);
     Batch batch = reply.getAdvance().getBatch();
     List<ByteString> tokens = tokens(reply);
     List<BankTally> members = record(site, question).getTally().getBanksList();
@@ -303,8 +254,7 @@ final class BorderWatch implements World.Tap {
           && (loggedAsNew.contains(ids.get(c))
               || !wasLogged(site, ids.get(c), question.getRun()))) {
         fresh.add(batch.getTokens(c));
-        run.underWay.put(
-            site.name, tokens.get(c), new Sent(ids.get(c), Doubles.asList(points.get(c))));
+        run.underWay.put(site.name, tokens.get(c), ids.get(c));
       }
     }
     checkLimits(site, question, ids);
@@ -348,8 +298,7 @@ final class BorderWatch implements World.Tap {
     }
   }
 
-  private List<double[]> checkValues(
-      Site site, Question question, List<RecordId> ids, Points sealed) {
+  private void checkValues(Site site, Question question, List<RecordId> ids, Points sealed) {
     Map<RecordId, Row> rows = referee.books(site).pinnedRows(question.getSnapshot());
     Schema schema = referee.schemaOf(question.getSnapshot());
     double[] scales = schema.scales();
@@ -362,51 +311,6 @@ final class BorderWatch implements World.Tap {
           IntStream.range(0, scales.length).allMatch(f -> sent[f] == values[f] / scales[f]),
           "%s sent another record than it logged",
           site.name);
-    }
-    return points;
-  }
-
-  private void checkCandidates(Site site, Question question, BankReply reply, Points sealed) {
-    Run run = run(question.getRun());
-    Set<RecordId> left = run.left(site.name);
-    List<RecordId> ids = records(site, reply);
-    List<double[]> points = checkValues(site, question, ids, sealed);
-    for (Hint hint : reply.getDisclose().getHintsList()) {
-      // Inside the bank, its name is the record's id.
-      sim.check(
-          reply.getDisclose().getTokensList().contains(hint.getName()),
-          "A hint left %s under another name than its candidate's token",
-          site.name);
-    }
-    boolean anyNew = false;
-    for (int c = 0; c < ids.size(); c++) {
-      boolean fresh = reply.getDisclose().getFresh(c);
-      sim.check(
-          fresh || wasLogged(site, ids.get(c), question.getRun()),
-          "%s passed a new record off as known",
-          site.name);
-      left.add(ids.get(c));
-      if (run.everLeft.put(site.name, ids.get(c)) && fresh) {
-        Sent sent = new Sent(ids.get(c), Doubles.asList(points.get(c)));
-        run.fresh.add(sent.values());
-        run.underWay.put(site.name, reply.getDisclose().getTokens(c), sent);
-        run.leftAsNew.put(site.name, ids.get(c));
-        anyNew = true;
-      } else if (!fresh && run.leftAsNew.remove(site.name, ids.get(c))) {
-        // Another run has sent it to more members since, so its verdict won't be a new record's.
-        run.fresh.remove(Doubles.asList(points.get(c)));
-        run.underWay.remove(site.name, reply.getDisclose().getTokens(c));
-      }
-    }
-    checkLimits(site, question, ids);
-    int waiting = Multisets.difference(run.fresh, run.judged).size();
-    sim.check(
-        !anyNew || waiting <= credit(question, run.fresh.size() - waiting),
-        "Run %d has %d new records out without a verdict",
-        question.getRun(),
-        waiting);
-    if (!anyNew) {
-      sim.mark("known records left again");
     }
   }
 
@@ -430,15 +334,6 @@ final class BorderWatch implements World.Tap {
       tokens.forEach(token -> run.underWay.remove(site.name, token));
     }
     coordinator.accept(message);
-  }
-
-  /** However many coordinators and gateways take over. */
-  private int credit(Question question, int judged) {
-    int batch = question.getBatch() > 0 ? question.getBatch() : 100;
-    return Ints.max(
-        (question.getTop() + world.sites.size() * question.getPerBank()) * 5 / 4,
-        judged / 2,
-        question.getMethod() == Question.Method.CLASSIC ? batch : 0);
   }
 
   private void applied(ByteString bytes) throws IOException {

@@ -3,12 +3,10 @@ package aloof.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.sim.Variant.Edit;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -16,13 +14,6 @@ import java.util.Optional;
  * sources, and seeds run until one fails: {@code PlantedBugs SEEDS THREADS [PART_OF_A_NAME]}.
  */
 public final class PlantedBugs {
-  /** The first record that each shard sets aside for another node's region. */
-  static final Edit LOST_RECORD =
-      new Edit(
-          "solve/shard/LadderShard.java",
-          "subList(pull.getFrom(),",
-          "subList(pull.getFrom() == 0 && pull.getRegion() != section ? Math.min(1, pull.getTo()) : pull.getFrom(),");
-
   /** A bug, the scene that is bound to show it, and a part of the failure that it must cause. */
   record Staged(Variant bug, Scene scene, String failure) {}
 
@@ -173,65 +164,8 @@ public final class PlantedBugs {
               "return count > k",
               "return count >= Math.max(2, k)"));
 
-  private static final Edit LONE_OVERDRAFT =
-      new Edit(
-          "solve/consortium/Dealer.java",
-          "return Math.max( 0, size(lone) - granted - lone.waiting - (turns.goFirst() ? 0 : groups.waiting));",
-          "return 2 * size(lone);");
-
-  private static final Edit GROUP_OVERDRAFT =
-      new Edit(
-          "solve/consortium/Dealer.java",
-          "size(groups), groups.waiting, common.handful()",
-          "2 * size(groups), 0, common.handful()");
-
-  private static final Edit UNCOUNTED =
-      new Edit("solve/consortium/Dealer.java", "credit.disclosed(pending.candidate);", "");
-
-  private static final Edit UNCHECKED =
-      new Edit("solve/bank/BankRun.java", "disclose.getCredit() <= asking.credit()", "true");
-
-  /**
-   * Each with a part of the failure that it must cause: a gateway's objection, or the referee's.
-   */
-  static final Map<Variant, String> OVERDRAFTS =
-      ImmutableMap.of(
-          InRounds.with("a credit that is overdrawn for lone records", LONE_OVERDRAFT, UNCOUNTED),
-              "too many new records would await a verdict",
-          InRounds.with("a credit that is overdrawn for groups", GROUP_OVERDRAFT, UNCOUNTED),
-              "too many new records would await a verdict",
-          InRounds.with(
-                  "a credit that is overdrawn for lone records, and no gateway counts",
-                  LONE_OVERDRAFT,
-                  UNCOUNTED,
-                  UNCHECKED),
-              "out without a verdict",
-          InRounds.with(
-                  "a credit that is overdrawn for groups, and no gateway counts",
-                  GROUP_OVERDRAFT,
-                  UNCOUNTED,
-                  UNCHECKED),
-              "out without a verdict");
-
   static final List<Variant> BUGS =
       List.of(
-          InRounds.with(
-              "a reply counted twice: an old one is taken as new",
-              new Edit("rpc/OpenCalls.java", "scheduler.randomLong() >>> 16", "0"),
-              new Edit(
-                  "solve/consortium/Exchange.java",
-                  "|| answer.getAttempt() != log.attempt() || answer.getSerial() != request.getSerial()",
-                  "")),
-          InRounds.with(
-              "a reply counted twice: a candidate that arrives again is a neighbor again",
-              new Edit("solve/bank/Attempt.java", "same < 0", "true")),
-          InRounds.with(
-              "a reply counted twice: a second verdict brings a second neighbor",
-              new Edit(
-                  "solve/region/JudgedCandidates.java", "&& !judged.get(verdict.place())", "")),
-          InRounds.with(
-              "a reply counted twice: a new gateway's candidates are neighbors again",
-              new Edit("solve/region/Region.java", "record.foreign = Squares.NONE;", "")),
           new Variant(
               "a reply counted twice: a node's answer is merged with its stand-ins'",
               new Edit(
@@ -347,7 +281,7 @@ List<Piece> pieces = open(view, refs);
               new Edit("index/build/Margins.java", "0x1p-22 * norm + TINY", "0")),
           new Variant(
               "a bound without its margin: for the triangle bound",
-              new Edit("solve/region/Triangle.java", "* (1 + 1e-12) + 1e-150", "")),
+              new Edit("solve/bank/Triangle.java", "* (1 + 1e-12) + 1e-150", "")),
           new Variant(
               "a bound without its margin: for a probe's distances in float32",
               new Edit(
@@ -356,41 +290,16 @@ List<Piece> pieces = open(view, refs);
                   "< square ? distance : distance")),
           new Variant(
               "a bound without its margin: a distance of 0 passes for equality",
-              new Edit("solve/region/Triangle.java", "&& Arrays.equals(p, q)", "")),
+              new Edit("solve/bank/Triangle.java", "&& Arrays.equals(p, q)", "")),
           new Variant(
               "a bound without its margin: a score of 0 passes for equal neighbors",
-              new Edit("solve/region/Triangle.java", "&& asFarAsItsTwins(p, q)", "")),
-          InRounds.with(
-              "a group's member is its own witness",
-              new Edit(
-                  "solve/region/TightGroups.java", "other -> !other.equals(record)", "_ -> true")),
-          InRounds.with(
-              "a group's member takes its nominee's bound",
-              new Edit(
-                  "solve/region/TightGroups.java",
-                  "Triangle.bound(member.point, nominee.point, square, nominee.bound, k)",
-                  "nominee.bound")),
-          InRounds.with(
-              "a bank's own candidate is a neighbor beside its own bank's list",
-              new Edit("solve/region/JudgedCandidates.java", "!candidate.own() &&", "")),
+              new Edit("solve/bank/Triangle.java", "&& asFarAsItsTwins(p, q)", "")),
           new Variant(
               "a cut-off without an id settles ties",
               new Edit(
                   "solve/protocol/Cutoff.java",
                   "named(cutoff) && bound.compareTo",
                   "bound.compareTo")),
-          InRounds.with("a record lost between its shard and its region", LOST_RECORD),
-          InRounds.with(
-              "a record lost between its shard and its region, and nobody counts",
-              LOST_RECORD,
-              new Edit(
-                  "solve/bank/NodeTree.java", "getReceived() == handed", "getReceived() >= 0")),
-          InRounds.with(
-              "a record lost by a shard that starts again under its old name",
-              new Edit(
-                  "solve/shard/LadderShard.java",
-                  "incarnation = scheduler.randomLong()",
-                  "incarnation = 31L * index.records() + section")),
           new Variant(
               "an id that leaves without need",
               new Edit(
@@ -403,25 +312,8 @@ List<Piece> pieces = open(view, refs);
                   "index/store/FileBlocks.java",
                   "checksum(part, at, item, 0, end) == (int) INT.get(item, end)",
                   "true")),
-          InRounds.with(
-              "a guess taken on trust: a radius that holds too few neighbors",
-              new Edit(
-                  "solve/consortium/CandidateLadder.java", "!guessed || list.length == k", "true")),
-          InRounds.with(
-              "lost progress: a new coordinator doesn't read what has left before",
-              new Edit(
-                  "solve/consortium/BankLine.java",
-                  "return sent < logged;",
-                  "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
           DEAD_WITNESS,
-          OWN_WITNESS,
-          InRounds.with(
-              "a certificate given with a record in flight",
-              new Edit(
-                  "solve/consortium/RunSolver.java",
-                  "boolean quiet = ladder.isEmpty() &&",
-                  "boolean quiet ="),
-              new Edit("solve/bank/BankRun.java", "listed.containsKey(id) ||", "true ||")));
+          OWN_WITNESS);
 
   private PlantedBugs() {}
 
@@ -429,11 +321,7 @@ List<Piece> pieces = open(view, refs);
     boolean allCaught = true;
     for (Variant bug :
         Iterables.concat(
-            BUGS,
-            SolverBugs.ALL,
-            Lists.transform(STAGED, Staged::bug),
-            OVERDRAFTS.keySet(),
-            InWaves.BUGS.keySet())) {
+            BUGS, SolverBugs.ALL, Lists.transform(STAGED, Staged::bug), InWaves.BUGS.keySet())) {
       if (args.length < 3 || bug.name().contains(args[2])) {
         allCaught &= firstFailure(bug, args[0], args[1]).isPresent();
       }

@@ -96,7 +96,7 @@ class ScenarioTest {
     public void entering(Site site, ToBank message) {
       Wave wave = message.getSolve().getAdvance().getWave();
       if (wave.getMost() > 0 && !wave.getReleased()) {
-        askers.add(message.getSolve().getNews().getAttempt());
+        askers.add(message.getSolve().getAttempt());
         records.setCount(site.name, wave.getMost());
       }
     }

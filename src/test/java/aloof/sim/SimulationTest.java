@@ -6,9 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -113,29 +111,6 @@ class SimulationTest {
 
   @Test
   @Tag("long")
-  void thePromisesHoldWhenNodesAreProbedInWaves() throws IOException {
-    String report = report(SmallWaves.VARIANT, 200);
-    assertTrue(report.contains("200 of 200 seeds passed"), report);
-  }
-
-  @Test
-  @Tag("long")
-  void thePromisesHoldWhenCandidatesAreDropped() throws IOException {
-    String report = report(SmallWindows.VARIANT, 100);
-    assertTrue(report.contains("100 of 100 seeds passed"), report);
-  }
-
-  @Test
-  @Tag("long")
-  void thePromisesHoldInRounds() throws IOException {
-    String report = report(InRounds.VARIANT, 100);
-    assertTrue(
-        report.contains("100 of 100 seeds passed") && report.contains("settled by own group"),
-        report);
-  }
-
-  @Test
-  @Tag("long")
   void thePromisesHoldInWaves() throws IOException {
     String report = report(InWaves.VARIANT, 100);
     assertTrue(
@@ -152,32 +127,6 @@ class SimulationTest {
               .isPresent(),
           bug.getKey()::name);
     }
-  }
-
-  /** Shows that the seeds with small waves do reach a second wave. */
-  @Test
-  @Tag("long")
-  void aWaveThatAsksANodeAgainIsCaught() throws IOException {
-    List<Variant.Edit> edits = new ArrayList<>(SmallWaves.VARIANT.edits());
-    edits.add(
-        new Variant.Edit(
-            "solve/region/BankSearch.java",
-            "Range.closedOpen(from, until)",
-            "Range.closedOpen(Math.max(0, from - 1), until)"));
-    Variant bug = new Variant("a wave that asks a node again", edits);
-    assertTrue(PlantedBugs.firstFailure(bug, "200", Integer.toString(THREADS)).isPresent());
-  }
-
-  /** Also shows that seeds reach regions that pull records from other nodes. */
-  @Test
-  @Tag("long")
-  void aRecordLostBetweenItsShardAndItsRegionIsCaught() throws IOException {
-    Optional<String> failure =
-        PlantedBugs.firstFailure(
-            InRounds.with("a lost record", PlantedBugs.LOST_RECORD),
-            "600",
-            Integer.toString(THREADS));
-    assertTrue(failure.orElse("").contains("a record is lost"), failure::toString);
   }
 
   @Test
@@ -198,17 +147,6 @@ class SimulationTest {
                 bug, "300", Integer.toString(THREADS), "differs from brute force at rank")
             .isPresent(),
         bug::name);
-  }
-
-  @Test
-  @Tag("long")
-  void anOverdrawnCreditIsCaught() throws IOException {
-    for (var bug : PlantedBugs.OVERDRAFTS.entrySet()) {
-      assertTrue(
-          PlantedBugs.firstFailure(bug.getKey(), "600", Integer.toString(THREADS), bug.getValue())
-              .isPresent(),
-          bug.getKey()::name);
-    }
   }
 
   private static String report(Variant variant, int seeds) throws IOException {

@@ -18,9 +18,8 @@ class VariantTest {
         PlantedBugs.BUGS.stream(),
         SolverBugs.ALL.stream(),
         PlantedBugs.STAGED.stream().map(PlantedBugs.Staged::bug),
-        PlantedBugs.OVERDRAFTS.keySet().stream(),
         InWaves.BUGS.keySet().stream(),
-        Stream.of(SmallCells.VARIANT, SmallWaves.VARIANT, SmallWindows.VARIANT));
+        Stream.of(SmallCells.VARIANT));
   }
 
   @ParameterizedTest

@@ -25,7 +25,6 @@ import aloof.rpc.Link;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
-import aloof.solve.SealedValues;
 import aloof.solve.bank.Notary;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
@@ -237,7 +236,6 @@ final class World {
     }
 
     private void tap(Crossing crossing) {
-      sealed.note(crossing.getSent().getSolved().getDisclose(), crossing.getSealedValues());
       if (!prefix.isEmpty()) {
         sim.check(
             mayLink || !crossing.getSent().hasReport(), "A second copy of %s spoke for it", name);
@@ -404,7 +402,6 @@ final class World {
   final List<Host> coordinators;
   final List<Site> sites;
   final List<Tap> taps = new ArrayList<>();
-  final SealedValues sealed = new SealedValues();
 
   /** What the newest process of each coordinator and gateway would show its readers. */
   final Map<String, History> histories = new TreeMap<>();

@@ -25,7 +25,6 @@ class LargeBankInWavesTest {
         threads -> {
           List<Integer> sizes = List.of(130, 20, 1, 1, 1);
           var consortium = new MemoryConsortium(Generator.SCHEMA, sizes, threads);
-          consortium.waves = true;
           consortium.cap = Long.MAX_VALUE;
           consortium.generate(new Generator(Workload.named("cards"), 3, 6000, sizes.size(), false));
           consortium.down.add("7");

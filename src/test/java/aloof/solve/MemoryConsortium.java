@@ -31,10 +31,7 @@ import aloof.solve.consortium.Outcome;
 import aloof.solve.consortium.RunGroup;
 import aloof.solve.consortium.RunKeeper;
 import aloof.solve.consortium.RunKeeper.Precedent;
-import aloof.solve.consortium.RunSolver;
 import aloof.solve.consortium.ScoreSolver;
-import aloof.solve.plan.MeasuredPlanner;
-import aloof.solve.plan.Planner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.shard.NodeSolver;
 import aloof.synthetic.Generator;
@@ -114,9 +111,6 @@ final class MemoryConsortium implements Banks {
   /** Whether the cap also binds a run's own records, however free they are, as a bank's does. */
   boolean capsOwn;
 
-  /** Whether runs go in waves. */
-  boolean waves = RunGroup.IN_WAVES;
-
   /** Ends with the lists that come before the next run's at the cap. */
   CompletableFuture<Boolean> earlierLists = CompletableFuture.completedFuture(true);
 
@@ -143,8 +137,6 @@ final class MemoryConsortium implements Banks {
 
   /** Of each machine. */
   volatile long memoryBytes = Long.MAX_VALUE;
-
-  Supplier<Planner> planners = MeasuredPlanner::new;
 
   /** May change each request to a node. */
   UnaryOperator<ShardRequest> meddler = request -> request;
@@ -243,8 +235,7 @@ final class MemoryConsortium implements Banks {
                 (_, partitions, asked) -> transformed(bank.get(partitions.getFirst()), asked),
                 new IndexStore(null, memory(), scheduler),
                 new ProofStore("", null, proofHolders, scheduler),
-                machines,
-                () -> planners.get());
+                machines);
         Scheduler host = hardware.scheduler(b, n);
         solvers.add(new NodeSolver(parts, host));
         int node = n;
@@ -456,7 +447,7 @@ final class MemoryConsortium implements Banks {
                   : hardware.atGateway(
                       allNames().indexOf(bank),
                       request,
-                      () -> gateway.handle(steerer.apply(request), data.size(), allowed));
+                      () -> gateway.handle(steerer.apply(request), allowed));
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           listener.accept(request, reply);
           return reply;
@@ -624,15 +615,7 @@ final class MemoryConsortium implements Banks {
                       keeper,
                       scheduler)
                   .solve()
-              : waves
-                  ? inWaves(question.setRun(runs).setSnapshot(snapshot).build(), keeper)
-                  : new RunSolver(
-                          question.setRun(runs).setSnapshot(snapshot).build(),
-                          this,
-                          keeper,
-                          planners.get(),
-                          scheduler)
-                      .solve();
+              : inWaves(question.setRun(runs).setSnapshot(snapshot).build(), keeper);
       if (outcome instanceof Outcome.Proposal proposal) {
         lists.merge(
             kind,

@@ -5,24 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.model.Squares;
 import aloof.proto.AuditPlan;
 import aloof.proto.Invariant;
-import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.solve.consortium.Outcome;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.RunScheduler;
-import aloof.solve.region.RegionMap;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import aloof.testing.Eventually;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -100,34 +95,6 @@ class RunEndTest {
               .setItems(Bounded.toMessage(items.subList(1, items.size())))
               .setLifted(reply.getLifted().toBuilder().setFrom(reply.getLifted().getFrom() + 1))
               .build();
-        };
-    assertEquals(Invariant.RECORD_LOST, broken());
-  }
-
-  @Test
-  void aRecordThatNeverReachesItsRegionFailsTheRun() {
-    consortium.waves = false;
-    // With equal poles, all records go to the first node's region.
-    Points poles =
-        Codec.points(Collections.nCopies(RegionMap.poles(2), new double[Generator.FEATURES]));
-    consortium.meddler =
-        request ->
-            request.hasClimb()
-                ? request.toBuilder()
-                    .setClimb(request.getClimb().toBuilder().setPoles(poles))
-                    .build()
-                : request;
-    AtomicBoolean lost = new AtomicBoolean();
-    consortium.garbler =
-        reply -> {
-          List<Bounded> items = Bounded.from(reply.getItems());
-          return items.isEmpty() || lost.getAndSet(true)
-              ? reply
-              : reply.toBuilder()
-                  .setItems(Bounded.toMessage(items.subList(1, items.size())))
-                  .setDistances(
-                      Codec.distances(Collections.nCopies(items.size() - 1, Squares.NONE), false))
-                  .build();
         };
     assertEquals(Invariant.RECORD_LOST, broken());
   }

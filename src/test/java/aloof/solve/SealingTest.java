@@ -16,7 +16,7 @@ import aloof.proto.Sealed;
 import aloof.solve.bank.Notary;
 import aloof.solve.consortium.Outcome;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Codec;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
@@ -109,7 +109,7 @@ class SealingTest {
     Set<Long> telltales = new HashSet<>();
     for (var record : SolverPropertiesTest.records(consortium, Generator.SCHEMA)) {
       double[] point = record.point();
-      telltales.add(CandidateLog.print(point));
+      telltales.add(Candidates.print(point));
       for (int f = 0; f < point.length; f++) {
         telltales.add(Double.doubleToLongBits(point[f]));
         ByteBuffer pair = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
@@ -165,7 +165,7 @@ class SealingTest {
     }
     assertCaughtInAnInquiry(batch -> batch.setValues(batch.getValues().substring(0, 5)));
     assertCaughtInAnInquiry(batch -> batch.setCount(batch.getCount() + 1));
-    assertCaughtInAnInquiry(batch -> batch.setPrints(batch.getValues()).clearValues());
+    assertCaughtInAnInquiry(batch -> batch.clearValues());
     tamper(
         BankRequest::hasInquire,
         request -> {
@@ -217,15 +217,6 @@ class SealingTest {
     var chosen = Codec.points(List.of(new double[Generator.FEATURES]));
     tamper(BankRequest::hasInquire, request -> sealedIn(request).setValues(chosen.toByteString()));
     assertCaught(Question.Method.SCORE);
-    tamper(
-        _ -> true,
-        request ->
-            request
-                .getNewsBuilder()
-                .setPoints(chosen)
-                .addHandles(0)
-                .addGroups(false)
-                .addFresh(false));
     assertCaught(Question.Method.LADDER);
   }
 

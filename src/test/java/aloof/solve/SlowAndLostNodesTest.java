@@ -41,7 +41,6 @@ class SlowAndLostNodesTest {
     Night(Scheduler clock) {
       this.clock = clock;
       consortium = new MemoryConsortium(Generator.SCHEMA, List.of(6, 2), clock, this::machine);
-      consortium.waves = true;
       consortium.cap = Long.MAX_VALUE;
       consortium.generate(new Generator(Workload.named("cards"), 8, 3000, 2, false));
       consortium.watcher = (_, request) -> requests.add(request);

@@ -104,7 +104,7 @@ public class SolverPropertiesTest {
     check(seed, false, windows);
   }
 
-  private static void check(long seed, boolean waves, Supplier<Question.Builder> windows) {
+  private static void check(long seed, boolean onlyLadder, Supplier<Question.Builder> windows) {
     SplittableRandom random = new SplittableRandom(seed);
     int features = new int[] {1, 2, 3, 7, 17, 40, 40, 67, 131}[random.nextInt(9)];
     boolean scaled = random.nextInt(5) == 0;
@@ -118,7 +118,6 @@ public class SolverPropertiesTest {
         new MemoryConsortium(
             schema, 1 + random.nextInt(4), new int[] {1, 2, 2, 3, 6}[random.nextInt(5)], SCHEDULER);
     consortium.cap = Long.MAX_VALUE;
-    consortium.waves |= waves;
     VoucherWatch watch = new VoucherWatch(consortium);
     consortium.steerer = watch::sent;
     consortium.listener = watch;
@@ -132,7 +131,7 @@ public class SolverPropertiesTest {
       int top = new int[] {1, 3, 10, 40, 300}[random.nextInt(5)];
       List<Entry> all = pooled(consortium, schema, k);
       for (Question.Method method :
-          waves
+          onlyLadder
               ? List.of(Question.Method.LADDER)
               : List.of(Question.Method.LADDER, Question.Method.CLASSIC)) {
         var question =

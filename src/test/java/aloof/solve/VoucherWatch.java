@@ -6,14 +6,11 @@ import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Claim;
 import aloof.proto.Inquiry;
-import aloof.proto.News;
 import aloof.proto.Points;
 import aloof.proto.Sealed;
 import aloof.proto.Vouchers;
 import aloof.solve.proof.Rings;
-import aloof.solve.protocol.Codec;
 import com.google.common.primitives.Doubles;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +25,9 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
   final List<String> miscounts = new CopyOnWriteArrayList<>();
   private final MemoryConsortium consortium;
   private final SealedValues sealed = new SealedValues();
-  private final Map<List<Long>, double[]> byPlace = new HashMap<>();
   private final Map<Long, double[]> byHandle = new HashMap<>();
   private final Map<Long, List<Double>> rings = new HashMap<>();
   private final Map<String, Sealed> lastBatches = new HashMap<>();
-  private final List<BankRequest> claims = new ArrayList<>();
 
   VoucherWatch(MemoryConsortium consortium) {
     this.consortium = consortium;
@@ -40,14 +35,6 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
 
   /** Calls to one bank overlap, so it may vouch for a claim before it has answered that. */
   synchronized BankRequest sent(BankRequest request) {
-    News news = sealed.open(request.getNews());
-    long place = news.getFirstCandidate();
-    for (double[] point : Codec.points(news.getPoints(), news.getGroupsCount())) {
-      byPlace.put(List.of(news.getAttempt(), place++), point);
-    }
-    if (request.getMeasure().getClaimsCount() > 0) {
-      claims.add(request);
-    }
     for (Inquiry inquiry : request.getInquire().getInquiriesList()) {
       note(inquiry.getClaimsList(), inquiry.getSealed());
     }
@@ -68,25 +55,9 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
     if (reply.getAdvance().hasBatch()) {
       sealed.note(reply.getAdvance().getBatch(), values);
       lastBatches.put(reply.getBank(), reply.getAdvance().getBatch().getSealed());
-    } else {
-      sealed.note(reply.getDisclose(), values);
     }
     if (reply.hasVouchers()) {
-      claims.forEach(this::note);
-      claims.clear();
       check(reply.getBank(), reply.getVouchers());
-    }
-  }
-
-  private void note(BankRequest request) {
-    int[] places = Codec.places(request.getMeasure().getCandidatesList());
-    for (int c = 0; c < places.length; c++) {
-      rings.put(
-          request.getMeasure().getClaims(c).getHandle(),
-          Doubles.asList(Rings.of(request.getMeasure().getClaims(c))));
-      byHandle.put(
-          request.getMeasure().getClaims(c).getHandle(),
-          byPlace.get(List.of(request.getNews().getAttempt(), (long) places[c])));
     }
   }
 

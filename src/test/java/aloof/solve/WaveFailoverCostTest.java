@@ -20,7 +20,6 @@ class WaveFailoverCostTest {
     var consortium =
         new MemoryConsortium(
             Schema.numbered(Generator.FEATURES, false), 4, 2, new ThreadScheduler(3));
-    consortium.waves = true;
     consortium.generate(new Generator(Workload.named("cards"), 9, 20_000, 4, false));
     return consortium;
   }

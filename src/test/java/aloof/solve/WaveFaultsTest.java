@@ -74,7 +74,6 @@ class WaveFaultsTest {
     List<Integer> sizes = SIZES.get(random.nextInt(SIZES.size()));
     Schema schema = Schema.numbered(new int[] {1, 2, 3, 7, 40}[random.nextInt(5)], false);
     var consortium = new MemoryConsortium(schema, sizes, SCHEDULER);
-    consortium.waves = true;
     consortium.cap = Long.MAX_VALUE;
     Supplier<double[]> points = SolverPropertiesTest.points(random, schema.size());
     int nodes = sizes.stream().mapToInt(size -> size).sum();

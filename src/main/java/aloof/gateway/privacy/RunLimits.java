@@ -28,7 +28,6 @@ import aloof.proto.RunRecord;
 import aloof.proto.RunSpending;
 import aloof.solve.bank.DisclosureLog;
 import aloof.solve.bank.DisclosureLog.Room;
-import aloof.solve.protocol.CandidateLog.Candidate;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import com.google.common.collect.ImmutableSet;
@@ -400,7 +399,7 @@ public final class RunLimits implements DisclosureLog {
    */
   public void beforeSending(long run, BankReply reply, Consumer<BankSpending> ledger) {
     RunSpending told = atLedger.getOrDefault(run, RunSpending.getDefaultInstance());
-    if (((reply.getDisclose().getTokensCount() > 0 || reply.getAdvance().hasBatch())
+    if ((reply.getAdvance().hasBatch()
             && count(run) + disclosures.lost(run).getRecords() > told.getRecords())
         || (lacksPoints(run, told) && !pointsCanWait(run, reply, told))) {
       BankSpending spent = counting.take(() -> spent(run));

@@ -161,7 +161,7 @@ public final class Covers {
     }
     // Measured, since the index's margins would stay in the proof for good.
     Seat seat = Objects.requireNonNull(beside(index.measure(hosts, index.point(ref))));
-    // Only its own bound tells a region how far to look for the verdict that may settle a tie.
+    // Only its own bound tells the gateway how far to look for the verdict that may settle a tie.
     if (seat.bound(k, nearest) >= (seat.handle == 0 ? floor : near.score(k))) {
       return Double.POSITIVE_INFINITY;
     }

@@ -11,7 +11,7 @@ import aloof.proto.Inquiry;
 import aloof.proto.Invariant;
 import aloof.proto.SearchKind;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Codec;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -118,7 +118,7 @@ final class Answerer {
 
   private long count(List<Opened> all) {
     long[] seen =
-        all.stream().flatMap(one -> one.points.stream()).mapToLong(CandidateLog::print).toArray();
+        all.stream().flatMap(one -> one.points.stream()).mapToLong(Candidates::print).toArray();
     synchronized (this) {
       prints.addAll(seen);
       return prints.size();

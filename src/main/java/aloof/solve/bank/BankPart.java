@@ -22,7 +22,7 @@ import aloof.proto.RungCount;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.Offer;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Rung;
 import aloof.solve.protocol.Tallies;
 import aloof.task.SerialQueue;
@@ -130,7 +130,7 @@ abstract class BankPart {
     var reply =
         BankReply.newBuilder()
             .setBank(view.bank())
-            .setAttempt(request.getNews().getAttempt())
+            .setAttempt(request.getAttempt())
             .setSerial(request.getSerial());
     try {
       open();
@@ -196,7 +196,7 @@ abstract class BankPart {
 
   /** A repeated request gets the same reply, and one that has been overtaken gets none. */
   private BankReply once(BankRequest request, @Nullable RunKey key) {
-    boolean known = request.getNews().getAttempt() == attempt;
+    boolean known = request.getAttempt() == attempt;
     if (!known && !request.hasBegin()) {
       return BankReply.newBuilder().setAdvance(AdvanceReply.getDefaultInstance()).build();
     }
@@ -208,14 +208,14 @@ abstract class BankPart {
     }
     var reply = BankReply.newBuilder();
     if (request.hasBegin()) {
-      reply.setBegin(begin(request.getBegin(), request.getNews().getAttempt(), key));
+      reply.setBegin(begin(request.getBegin(), request.getAttempt(), key));
     } else {
       judge(request.getAdvance().getVerdicts());
-      view.cutoff().raise(certifier.ownList().cutoff(request.getGuidance().getCutoff()));
+      view.cutoff().raise(certifier.ownList().cutoff(request.getCutoff()));
       reply.setAdvance(advance(request, Objects.requireNonNull(key)));
     }
     hopeless().ifPresent(reply::setHopeless);
-    attempt = request.getNews().getAttempt();
+    attempt = request.getAttempt();
     serial = request.getSerial();
     last = reply.build();
     return last;
@@ -296,7 +296,7 @@ abstract class BankPart {
             .reduce(gate.withheld(), Math::max);
     if (withheld >= view.cutoff().score() && !open.isEmpty()) {
       report
-          .setWithheld(Offer.blurred(withheld))
+          .setWithheld(Candidates.blurred(withheld))
           .setLimit(gate.limit().isEmpty() ? "" : reached(gate.limit()));
     }
     return report

@@ -1,7 +1,6 @@
 package aloof.solve.bank;
 
 import aloof.proto.Confirm;
-import aloof.proto.NodeRelay;
 import aloof.proto.Vouch;
 import aloof.proto.Vouchers;
 import aloof.solve.proof.WitnessCounts;
@@ -14,10 +13,8 @@ import java.util.function.LongFunction;
  * A gateway's part in checking the proofs. It confirms the bank's own by itself, and only the
  * counts of the shared ones leave.
  */
-record BankProofs(NodeTree tree, int k, Scheduler scheduler) {
-  Vouchers vouch(Vouch request) {
-    return vouch(request, k, this::count, this::confirm, scheduler);
-  }
+final class BankProofs {
+  private BankProofs() {}
 
   static Vouchers vouch(
       Vouch request,
@@ -38,17 +35,5 @@ record BankProofs(NodeTree tree, int k, Scheduler scheduler) {
       after = own.getMore() ? WitnessCounts.last(own) : 0;
     }
     return scheduler.join(shared);
-  }
-
-  private Vouchers count(long after) {
-    return tree.askAll(NodeRelay.newBuilder().setVouch(Vouch.newBuilder().setAfter(after)))
-        .getVouchers();
-  }
-
-  void confirm(Confirm page) {
-    var _ = tree.askAll(NodeRelay.newBuilder().setConfirm(page));
-    if (page.getLast() && tree.isUnchecked()) {
-      tree.refresh();
-    }
   }
 }

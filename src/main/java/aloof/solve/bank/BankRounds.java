@@ -13,9 +13,9 @@ import aloof.proto.ShardFetch;
 import aloof.proto.ShardRequest;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Histogram;
-import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Rung;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
@@ -74,7 +74,7 @@ abstract class BankRounds extends BankPart {
   @Override
   final AdvanceReply advance(BankRequest request, RunKey key) {
     Wave order = request.getAdvance().getWave();
-    EntryMessage shared = request.getGuidance().getCutoff();
+    EntryMessage shared = request.getCutoff();
     if (wave != order.getNumber()) {
       start(order, shared);
       wave = order.getNumber();
@@ -86,7 +86,7 @@ abstract class BankRounds extends BankPart {
             .toList();
     if (due.isEmpty()) {
       Histogram bounds = new Histogram();
-      counted.forEach(one -> bounds.add(Offer.blurred(one.bound), 1));
+      counted.forEach(one -> bounds.add(Candidates.blurred(one.bound), 1));
       var report = WaveReport.newBuilder().setReady(bounds.toMessage());
       return AdvanceReply.newBuilder().setReport(finished(report, order, shared, found())).build();
     }

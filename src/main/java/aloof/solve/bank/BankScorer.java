@@ -15,7 +15,7 @@ import aloof.proto.Invariant;
 import aloof.proto.Question;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.EndedRuns;
 import com.google.common.collect.ContiguousSet;
@@ -77,7 +77,7 @@ public final class BankScorer {
         };
     return reply
         .setBank(bank)
-        .setAttempt(request.getNews().getAttempt())
+        .setAttempt(request.getAttempt())
         .setSerial(request.getSerial())
         .build();
   }
@@ -152,7 +152,7 @@ public final class BankScorer {
     Inquiry inquiry = inquiries.getInquiries(0);
     List<double[]> points = key.values(inquiry.getSealed());
     BrokenInvariant.check(points.size() == inquiry.getRadiiCount(), Invariant.SEAL_BROKEN);
-    points.forEach(point -> run.prints.add(CandidateLog.print(point)));
+    points.forEach(point -> run.prints.add(Candidates.print(point)));
     int charged = Math.max(points.size(), run.prints.size());
     if (charged > run.question.getTop()) {
       throw new Refusal(

@@ -5,10 +5,10 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.Batch;
 import aloof.proto.Explanation;
 import aloof.proto.Points;
 import aloof.proto.Question;
-import aloof.proto.Sealed;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.EndedRuns;
 import aloof.solve.protocol.RunScheduler;
@@ -29,7 +29,6 @@ public final class BankSolver {
   private final OwnLists ownLists;
   private final Notary notary;
   private final Scheduler scheduler;
-  private final Map<Long, BankRun> runs = new HashMap<>();
   private final Map<Long, BankPart> waves = new HashMap<>();
   private final SerialQueue logging;
   private final Laggards laggards = new Laggards();
@@ -55,31 +54,20 @@ public final class BankSolver {
     logging = new SerialQueue(scheduler);
   }
 
-  /**
-   * Blocks until the answer is ready. Safe to repeat. The run has so many banks, and {@code
-   * allowed} time in all.
-   */
-  public BankReply handle(BankRequest request, int banks, Duration allowed) {
+  /** Blocks until the answer is ready. Safe to repeat. The run has {@code allowed} time in all. */
+  public BankReply handle(BankRequest request, Duration allowed) {
     Question question = request.getQuestion();
     return keyring(question.getRun())
-        .handle(
-            request,
-            (opened, key) ->
-                request.getWaves()
-                    ? waves(question, allowed).handle(opened, key)
-                    : run(question, banks, allowed).handle(opened, key));
+        .handle(request, (opened, key) -> waves(question, allowed).handle(opened, key));
   }
 
   /** The values that this bank has sealed in its reply to a request. */
   public Points sealedValues(BankRequest request, BankReply reply) {
-    List<Sealed> batches =
-        reply.getAdvance().hasBatch()
-            ? List.of(reply.getAdvance().getBatch().getSealed())
-            : reply.getDisclose().getSealedList();
+    Batch batch = reply.getAdvance().getBatch();
     return Codec.points(
-        batches.isEmpty()
-            ? List.of()
-            : keyring(request.getQuestion().getRun()).keyOf(request).open(batches));
+        batch.hasSealed()
+            ? keyring(request.getQuestion().getRun()).keyOf(request).values(batch.getSealed())
+            : List.of());
   }
 
   /** It outlasts the terms in which this gateway leads. */
@@ -87,28 +75,6 @@ public final class BankSolver {
     ended.check(run);
     return keyrings.computeIfAbsent(
         run, _ -> new Keyring(bank, run, notary, scheduler::randomLong));
-  }
-
-  private BankRun run(Question question, int banks, Duration allowed) {
-    long term = machines.term();
-    BankRun run;
-    synchronized (this) {
-      run = runs.get(question.getRun());
-    }
-    // The nodes follow only the latest term's gateway, so an earlier term's state is of no use.
-    if (run == null || run.term < term) {
-      BankRun fresh = new BankRun(question, view(question), term, log, ownLists, banks, allowed);
-      synchronized (this) {
-        ended.check(question.getRun());
-        BankRun old = runs.get(question.getRun());
-        run = old != null && old.term >= term ? old : fresh;
-        if (old != null && old.term < term) {
-          old.abandon();
-        }
-        runs.put(question.getRun(), run);
-      }
-    }
-    return run;
   }
 
   /** An earlier term's gateway may have missed what another has logged since. */
@@ -169,19 +135,14 @@ public final class BankSolver {
 
   /** Drops all that is held for a run that has ended, other banks' candidates included. */
   public void forget(long run) {
-    BankRun dropped;
     BankPart inWaves;
     synchronized (this) {
       ended.add(run);
       keyrings.remove(run);
-      dropped = runs.remove(run);
       inWaves = waves.remove(run);
     }
     if (inWaves != null) {
       inWaves.close();
-    }
-    if (dropped != null) {
-      dropped.close();
     }
   }
 }

@@ -1,20 +1,15 @@
 package aloof.solve.bank;
 
-import aloof.model.Entry;
 import aloof.model.Neighborhood;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.Question;
 import aloof.proto.ShardFetch;
 import aloof.proto.ShardRequest;
-import aloof.solve.plan.Prices;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.RunScheduler;
-import aloof.solve.region.BankSearch;
-import aloof.solve.region.JudgedCandidates;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -32,8 +27,6 @@ record BankView(
     Shards shards,
     BankSearch search,
     Cutoff cutoff,
-    CandidateLog log,
-    JudgedCandidates verdicts,
     RunScheduler scheduler) {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
 
@@ -47,7 +40,6 @@ record BankView(
             machines,
             cutoff,
             scheduler);
-    CandidateLog log = new CandidateLog(scheduler.randomLong(), question.getMethod());
     return new BankView(
         bank,
         schema,
@@ -55,16 +47,9 @@ record BankView(
         Neighborhood.of(question),
         machines,
         shards,
-        new BankSearch(shards, schema.size(), k, new Prices()),
+        new BankSearch(shards, schema.size(), k),
         cutoff,
-        log,
-        new JudgedCandidates(log, k, Neighborhood.of(question), false, scheduler),
         scheduler);
-  }
-
-  /** Whether a record is behind the cut-off, or has left and got its verdict. */
-  boolean settled(RecordId id, double bound) {
-    return cutoff.settles(new Entry(bank, id, bound)) || verdicts.on(id).isPresent();
   }
 
   /** The bank's records. A gateway that has just taken over must ask, and any answer tells. */

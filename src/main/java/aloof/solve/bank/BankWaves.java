@@ -176,7 +176,7 @@ final class BankWaves extends BankPart {
       preparing = null;
     }
     Advance order = request.getAdvance();
-    EntryMessage shared = request.getGuidance().getCutoff();
+    EntryMessage shared = request.getCutoff();
     showsAll = order.getWave().getSenders() > 0;
     Cascade rungs =
         cascade != null ? cascade : new Cascade(view, question, contenders, home, order.getWave());

@@ -1,10 +1,9 @@
 package aloof.solve.bank;
 
 import aloof.proto.Crowding;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.NearPoints;
 import aloof.solve.protocol.Rung;
-import aloof.solve.region.Triangle;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ final class Centers {
       }
       points.add(center.point, added);
       kept.put(added++, center);
-      if (kept.size() > CandidateLog.window(view.schema().size())) {
+      if (kept.size() > Candidates.window(view.schema().size())) {
         int oldest = added - kept.size();
         points.remove(Objects.requireNonNull(kept.remove(oldest)).point, oldest);
       }

@@ -74,14 +74,13 @@ final class Certifier {
     BrokenInvariant.check(last.equals(view.cutoff().toMessage()), Invariant.CUTOFF_FELL);
     BrokenInvariant.check(scored.containsAll(listed), Invariant.SCORE_NOT_VERDICT);
     return CertifyReply.newBuilder()
-        .setCertificate(certificate(view, question, list, own, ownLists))
+        .setCertificate(certificate(list, own))
         .addAllRungs(settled(tallies.get()))
         .build();
   }
 
   /** It stores the bank's own list first. */
-  static Certificate certificate(
-      BankView view, Question question, List<Entry> list, OwnList own, OwnLists ownLists) {
+  private Certificate certificate(List<Entry> list, OwnList own) {
     var certificate =
         Certificate.newBuilder()
             .setBank(view.bank())
@@ -109,7 +108,7 @@ final class Certifier {
   }
 
   /** The rungs as they stand once the list's last has settled all their records. */
-  static List<RungCount> settled(List<RungCount> rungs) {
+  private static List<RungCount> settled(List<RungCount> rungs) {
     return Lists.transform(
         rungs,
         rung ->

@@ -6,9 +6,9 @@ import aloof.proto.Wave;
 import aloof.proto.WaveReport;
 import aloof.solve.proof.Reuse;
 import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
-import aloof.solve.protocol.Offer;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Doubles;
 import java.util.Comparator;
@@ -103,7 +103,7 @@ final class Chooser {
         shares(one -> !one.isTight(k) && !(wave.getGrouped() && one.isCenter(k, cutoff)));
     double[] ofTight = shares(one -> one.isTight(k));
     contenders.left.forEach(
-        one -> scores.add(Offer.blurred(shrinkage.likelyScore(one)), one.judged ? 1 : 0));
+        one -> scores.add(Candidates.blurred(shrinkage.likelyScore(one)), one.judged ? 1 : 0));
     contenders
         .open()
         .filter(Contender::isReady)
@@ -114,7 +114,7 @@ final class Chooser {
                   shares.length == 0 || one.besideEquals
                       ? 1
                       : shares[Math.floorMod(one.shuffled, shares.length)];
-              scores.add(Offer.blurred(one.bound) * share, 1);
+              scores.add(Candidates.blurred(one.bound) * share, 1);
             });
     return scores;
   }
@@ -257,12 +257,13 @@ final class Chooser {
                 .toList();
     Histogram bounds = new Histogram();
     counted.forEach(
-        one -> bounds.add(goesFirst(one, wave) ? Ranking.NO_BOUND : Offer.blurred(one.bound), 1));
+        one ->
+            bounds.add(goesFirst(one, wave) ? Ranking.NO_BOUND : Candidates.blurred(one.bound), 1));
     return WaveReport.newBuilder()
         .setDoubts(doubts && !forecast.isSafe(left))
         .setLotted(lotted.size())
         .setReady(bounds.toMessage())
-        .setDepth(wave.hasGroupFloor() ? 0 : Offer.blurred(depth));
+        .setDepth(wave.hasGroupFloor() ? 0 : Candidates.blurred(depth));
   }
 
   private Nominees nominees(List<Contender> records, Wave wave) {

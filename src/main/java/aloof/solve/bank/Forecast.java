@@ -2,12 +2,10 @@ package aloof.solve.bank;
 
 import aloof.model.Limits;
 import aloof.model.Schema;
-import aloof.model.Squares;
 import aloof.proto.Question;
 import aloof.solve.bank.Evidence.Sampled;
 import aloof.solve.proof.Reuse;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Offer;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
 import java.time.Duration;
@@ -75,19 +73,6 @@ final class Forecast {
     this.room = room;
     this.allowed = allowed;
     goesOn = Reuse.goesOn(question) && !question.getAside();
-  }
-
-  /**
-   * Whether bounds from home alone leave more records open than the cap allows. Climbing them all
-   * would then take long and settle few, so the bank should first see what disclosures achieve.
-   */
-  boolean crowded() {
-    long records = view.listable();
-    long cap = room.get().most();
-    return cap < records
-        && view.cutoff().score() > 0
-        && Projection.low(evidence.open().size()) * records
-            > (double) cap * evidence.sample().size();
   }
 
   /** Does one of the bank's steps, and notes how long it took. */
@@ -209,20 +194,6 @@ final class Forecast {
               projection.cutoffAt(budget),
               words);
     }
-  }
-
-  /**
-   * A spot check's records take the place of the offers, which would leave for nothing if it
-   * confirms.
-   */
-  List<Offer> withSpotCheck(List<Offer> offers, int wanted) {
-    List<Bounded> nominees = spotChecked();
-    return nominees.isEmpty()
-        ? offers
-        : nominees.stream()
-            .limit(wanted)
-            .map(record -> Offer.of(record, Squares.NONE, view.k()))
-            .toList();
   }
 
   /**

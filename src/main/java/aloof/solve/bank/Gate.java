@@ -7,7 +7,7 @@ import aloof.proto.ShardRequest;
 import aloof.proto.Trail;
 import aloof.proto.Wave;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.task.SerialQueue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -96,7 +96,7 @@ final class Gate {
               .or(() -> Optional.ofNullable(stored.get(id)).map(contenders::summon))
               .orElseThrow(RunTokens.Lost::new);
       contenders.leave(one);
-      trail.add(31 * trail.get(one.token) + CandidateLog.print(one.point));
+      trail.add(31 * trail.get(one.token) + Candidates.print(one.point));
     }
   }
 
@@ -243,7 +243,7 @@ final class Gate {
                     .thenComparing(Bounded::id))
             .filter(
                 one -> wave.getCare() != Wave.Care.CONFINED || sentEarlier(wave).contains(one.id()))
-            .filter(one -> equal.add(CandidateLog.print(one.point()), 1) < equals),
+            .filter(one -> equal.add(Candidates.print(one.point()), 1) < equals),
         Math.max(0, wave.getYields() ? spare(room(), wave) : room().most() / 2));
   }
 

@@ -13,7 +13,7 @@ import aloof.proto.Question;
 import aloof.proto.ShardRequest;
 import aloof.solve.proof.Reuse;
 import aloof.solve.proof.Rings;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Rung;
 import com.google.common.collect.Lists;
@@ -159,7 +159,7 @@ final class Keepsakes {
   private List<Contender> withCompany(List<Contender> candidates) {
     FilteredPoints points = new FilteredPoints();
     Stream.concat(contenders.left.stream(), contenders.open().filter(Contender::isReady))
-        .limit(CandidateLog.window(view.schema().size()))
+        .limit(Candidates.window(view.schema().size()))
         .forEach(one -> points.add(one.point));
     int enough = Chooser.isThin(view) ? Math.max(COMPANY, k / THIN_COMPANY) : COMPANY;
     List<Company> all = candidates.stream().map(one -> new Company(one, k, enough)).toList();

@@ -3,14 +3,10 @@ package aloof.solve.bank;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Invariant;
 import aloof.proto.KeyGrant;
 import aloof.proto.KeyOffer;
 import aloof.proto.KeyReply;
 import aloof.proto.KeyRequest;
-import aloof.proto.News;
-import aloof.proto.Sealed;
-import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +54,11 @@ final class Keyring {
   }
 
   /**
-   * @param solver answers the request, whose news is opened. It gets the key if the request
-   *     {@linkplain Codec#needsKey needs} it
+   * @param solver answers the request. It gets the key if the request {@linkplain Codec#needsKey
+   *     needs} it
    */
   BankReply handle(
       BankRequest request, BiFunction<BankRequest, @Nullable RunKey, BankReply> solver) {
-    requireSealed(request);
     KeyRequest asked = request.getKeys();
     long id = idIn(request);
     KeyGrant grant = asked.getGrant();
@@ -90,8 +85,7 @@ final class Keyring {
           .setKeys(KeyReply.newBuilder().setLacking(offer))
           .build();
     }
-    BankReply reply =
-        solver.apply(request.toBuilder().setNews(key.open(request.getNews())).build(), key);
+    BankReply reply = solver.apply(request, key);
     return asked.getFound() || asked.getOffersCount() > 0
         ? reply.toBuilder().setKeys(give(id, key, asked.getOffersList())).build()
         : reply;
@@ -110,18 +104,6 @@ final class Keyring {
     return request.getKeys().getFound() ? founded : request.getKeys().getId();
   }
 
-  /** Values in the open could be anyone's, such as points that are chosen to locate a record. */
-  private static void requireSealed(BankRequest request) {
-    News news = request.getNews();
-    BrokenInvariant.check(
-        !news.hasPoints()
-            && !request.getMeasure().hasPoints()
-            && news.getDroppedCount() + news.getPrintsCount() == 0
-            && news.getGroupsCount()
-                == news.getSealedList().stream().mapToLong(Sealed::getCount).sum(),
-        Invariant.SEAL_BROKEN);
-  }
-
   private KeyReply give(long id, RunKey key, List<KeyOffer> takers) {
     KeyReply.Builder given = KeyReply.newBuilder().setId(id).setGiver(offer);
     for (KeyOffer taker : takers) {
@@ -138,7 +120,7 @@ final class Keyring {
   private BankReply.Builder envelope(BankRequest request) {
     return BankReply.newBuilder()
         .setBank(bank)
-        .setAttempt(request.getNews().getAttempt())
+        .setAttempt(request.getAttempt())
         .setSerial(request.getSerial());
   }
 }

@@ -44,7 +44,7 @@ final class LastCheck {
       return all;
     }
     for (Confirm page : known) {
-      var _ = shards.ask(unchecked, (int _) -> ShardRequest.newBuilder().setConfirm(page));
+      var _ = shards.ask(unchecked, _ -> ShardRequest.newBuilder().setConfirm(page));
     }
     List<List<Shards.Reply>> again = shards.ask(unchecked, step);
     return IntStream.range(0, all.size())

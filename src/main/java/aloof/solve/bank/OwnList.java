@@ -2,10 +2,7 @@ package aloof.solve.bank;
 
 import aloof.model.Entry;
 import aloof.proto.EntryMessage;
-import aloof.proto.OwnScores;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The first of a bank's own records, as far as they have exact scores. The coordinator knows them
@@ -14,22 +11,6 @@ import java.util.stream.Stream;
  * @param length the question's {@code per_bank}, which may be 0
  */
 record OwnList(int length, List<Entry> entries) {
-  /** {@code listed} are the entries of any banks whose ids are known. */
-  static OwnList of(
-      int length, String bank, OwnScores scores, List<Entry> listed, RunTokens tokens) {
-    return new OwnList(
-        length,
-        Stream.concat(
-                listed.stream().filter(entry -> entry.bank().equals(bank)),
-                IntStream.range(0, scores.getTokensCount())
-                    .mapToObj(
-                        i -> new Entry(bank, tokens.id(scores.getTokens(i)), scores.getScores(i))))
-            .distinct()
-            .sorted()
-            .limit(length)
-            .toList());
-  }
-
   /**
    * The cut-off of a record that could enter this list or the shared one. The result may name a
    * record, so it must stay in the bank.

@@ -5,10 +5,9 @@ import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Citation;
 import aloof.solve.proof.Rings;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Judged;
 import aloof.solve.protocol.Rung;
-import aloof.solve.region.Triangle;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
@@ -86,7 +85,7 @@ final class Published implements Judged {
       bounds.add(shown.bound);
       handles.add(neighbor ? shown.handle : 0);
     }
-    points.dropBefore(points.size() - CandidateLog.window(view.schema().size()));
+    points.dropBefore(points.size() - Candidates.window(view.schema().size()));
   }
 
   @Override

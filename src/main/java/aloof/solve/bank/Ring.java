@@ -324,8 +324,7 @@ final class Ring {
               var step =
                   ShardRequest.newBuilder()
                       .setSearch(
-                          Codec.search(
-                                  queries.subList(from, to), kind.clone().setFresh(true).build())
+                          Codec.search(queries.subList(from, to), kind.build())
                               .addAllClaims(claims.subList(from, to)));
               return within(
                   view.shards().header(step).build(), count < size() ? first : anywhere(), count);
@@ -336,7 +335,7 @@ final class Ring {
       List<Search.Query> queries,
       SearchKind.Builder search,
       Function<ShardRequest.Builder, ShardReply> send) {
-    SearchKind kind = search.setFresh(true).build();
+    SearchKind kind = search.build();
     List<double[]> lists = new ArrayList<>();
     List<Adoption> seats = new ArrayList<>();
     for (ShardReply reply :

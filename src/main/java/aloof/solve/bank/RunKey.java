@@ -1,21 +1,16 @@
 package aloof.solve.bank;
 
 import aloof.proto.Invariant;
-import aloof.proto.News;
 import aloof.proto.Points;
 import aloof.proto.Sealed;
 import aloof.proto.Trail;
 import aloof.rpc.Network;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -32,18 +27,6 @@ record RunKey(long run, Seal seal, LongSupplier random) {
 
   /** No batch's values take more than a message. */
   private static final int MOST_BYTES = Network.MAX_MESSAGE_BYTES;
-
-  List<Sealed> close(List<double[]> points) {
-    return Lists.partition(points, Codec.SEALED_TOGETHER).stream().map(this::batch).toList();
-  }
-
-  private Sealed batch(List<double[]> points) {
-    ByteBuffer prints = ByteBuffer.allocate(Long.BYTES * points.size());
-    points.forEach(point -> prints.putLong(CandidateLog.print(point)));
-    return closeWhole(points).toBuilder()
-        .setPrints(seal.close(prints.array(), context("prints", points.size()), random))
-        .build();
-  }
 
   Sealed closeWhole(List<double[]> points) {
     byte[] values = deflated(Codec.points(points));
@@ -79,10 +62,6 @@ record RunKey(long run, Seal seal, LongSupplier random) {
     return kind + " of " + count + " in run " + run;
   }
 
-  List<double[]> open(List<Sealed> batches) {
-    return batches.stream().flatMap(batch -> values(batch).stream()).toList();
-  }
-
   List<double[]> values(Sealed batch) {
     byte[] values = seal.open(batch.getValues(), context("values", batch.getCount()));
     try (var in = new InflaterInputStream(new ByteArrayInputStream(values))) {
@@ -90,25 +69,5 @@ record RunKey(long run, Seal seal, LongSupplier random) {
     } catch (IOException _) {
       throw new BrokenInvariant(Invariant.SEAL_BROKEN);
     }
-  }
-
-  /** The same news as it travels inside a bank. */
-  News open(News news) {
-    News.Builder opened = news.toBuilder().clearSealed();
-    List<double[]> points = new ArrayList<>();
-    int place = news.getFirstCandidate();
-    for (Sealed batch : news.getSealedList()) {
-      if (batch.getValues().isEmpty()) {
-        ByteBuffer prints =
-            ByteBuffer.wrap(seal.open(batch.getPrints(), context("prints", batch.getCount())));
-        for (int c = 0; c < batch.getCount(); c++) {
-          opened.addDropped(place + c).addPrints(prints.getLong());
-        }
-      } else {
-        points.addAll(values(batch));
-      }
-      place += batch.getCount();
-    }
-    return opened.setPoints(Codec.points(points)).build();
   }
 }

@@ -1,7 +1,6 @@
 package aloof.solve.bank;
 
 import aloof.model.RecordId;
-import aloof.model.Unavailable;
 import aloof.solve.protocol.IdTable;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
@@ -45,15 +44,6 @@ final class RunTokens {
 
   synchronized boolean isLogged(RecordId id) {
     return ids.find(id.bytes()) >= 0;
-  }
-
-  synchronized ByteString of(RecordId id) {
-    var _ = logged();
-    int place = ids.find(id.bytes());
-    if (place < 0) {
-      throw new Unavailable("This member's copy of the disclosure log is behind.");
-    }
-    return token(place);
   }
 
   static ByteString token(int place) {

@@ -13,7 +13,6 @@ import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
-import aloof.solve.region.Sections;
 import aloof.task.Signal;
 import com.google.common.collect.Maps;
 import java.time.Duration;
@@ -26,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -45,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * node only becomes a stand-in while it has nothing else to do and the trouble lasts, unless a
  * {@link Relief} has it ready. Safe for many threads.
  */
-final class Shards implements Sections {
+final class Shards {
   /** Some partitions on one node. */
   record Shard(String node, List<Integer> partitions) {}
 
@@ -75,9 +73,6 @@ final class Shards implements Sections {
    */
   private static final Duration MIN_LAG = Duration.ofSeconds(5);
 
-  /** For a stand-in that would also lack the run's own proofs that settle most open records. */
-  private static final Duration MIN_LAG_WITH_COVERS = Duration.ofSeconds(20);
-
   private static final class Section {
     /** The first choice, until stand-ins have beaten it. */
     @Nullable Shard whole;
@@ -106,8 +101,6 @@ final class Shards implements Sections {
   private final List<List<List<Integer>>> groups;
 
   private final Signal answered;
-  private volatile Duration minLag = MIN_LAG;
-  private volatile Set<String> avoided = Set.of();
   private volatile List<RungCount> searchTimes = List.of();
   private volatile Relief relief = Relief.NONE;
 
@@ -138,8 +131,7 @@ final class Shards implements Sections {
     return machines.holders(partition).stream().limit(COPIES).toList();
   }
 
-  @Override
-  public int count() {
+  int count() {
     return sections.size();
   }
 
@@ -166,23 +158,10 @@ final class Shards implements Sections {
     relief = given;
   }
 
-  /** From now on, a node that only lags is waited for longer. */
-  void bePatient() {
-    minLag = MIN_LAG_WITH_COVERS;
-  }
-
-  /** From now on, these nodes answer for nothing while any other is up. */
-  void avoid(Set<String> nodes) {
-    avoided = Set.copyOf(nodes);
-  }
-
   private boolean isAvoided(String node) {
-    return isUnfit(node)
-        && machines.holders(0).stream().anyMatch(other -> !isUnfit(other) && machines.isUp(other));
-  }
-
-  private boolean isUnfit(String node) {
-    return avoided.contains(node) || machines.isSlow(node);
+    return machines.isSlow(node)
+        && machines.holders(0).stream()
+            .anyMatch(other -> !machines.isSlow(other) && machines.isUp(other));
   }
 
   /** Whether every section has answered once. */
@@ -224,9 +203,9 @@ final class Shards implements Sections {
     searchTimes = times;
   }
 
-  @Override
-  public List<ShardReply> ask(IntPredicate chosen, ShardRequest.Builder step) {
-    return ask(chosen, _ -> step.clone()).stream()
+  /** Sends all sections one step. The replies cover each partition once. */
+  List<ShardReply> askAll(ShardRequest.Builder step) {
+    return ask(_ -> true, _ -> step.clone()).stream()
         .flatMap(List::stream)
         .map(Reply::message)
         .toList();
@@ -268,7 +247,7 @@ final class Shards implements Sections {
         patience =
             Math.max(
                 3 * median,
-                median + Math.max(minLag.plus(machines.standInTime()).toNanos(), indexNanos()));
+                median + Math.max(MIN_LAG.plus(machines.standInTime()).toNanos(), indexNanos()));
       }
       boolean behind = patience < Long.MAX_VALUE && scheduler.nanos() - start >= POLL.toNanos();
       relief.watch(behind ? open.stream().map(asking -> asking.number).toList() : List.of());

@@ -3,7 +3,6 @@ package aloof.solve.consortium;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.RunScheduler;
@@ -84,10 +83,7 @@ final class Calls {
   }
 
   private BankRequest.Builder address(BankRequest.Builder step) {
-    return step.setQuestion(question)
-        .setWaves(true)
-        .setSerial(serial.incrementAndGet())
-        .setNews(News.newBuilder().setAttempt(attempt));
+    return step.setQuestion(question).setSerial(serial.incrementAndGet()).setAttempt(attempt);
   }
 
   private synchronized boolean isWaiting(int bank) {

@@ -13,7 +13,6 @@ import aloof.proto.BeginReply;
 import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.EntryMessage;
-import aloof.proto.Guidance;
 import aloof.proto.Identify;
 import aloof.proto.Invariant;
 import aloof.proto.OwnScores;
@@ -358,7 +357,7 @@ public final class Hub {
   }
 
   private static BankRequest.Builder told(EntryMessage cutoff) {
-    return BankRequest.newBuilder().setGuidance(Guidance.newBuilder().setCutoff(cutoff));
+    return BankRequest.newBuilder().setCutoff(cutoff);
   }
 
   /**

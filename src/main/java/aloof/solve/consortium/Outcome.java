@@ -4,7 +4,7 @@ import aloof.model.Entry;
 import aloof.proto.Certificate;
 import java.util.List;
 
-/** How a {@link RunSolver} ended. */
+/** How a {@link Hub} ended. */
 public sealed interface Outcome {
   /** A list that every bank has certified, ready for the ledger. */
   record Proposal(List<Entry> list, List<Certificate> certificates) implements Outcome {

@@ -2,7 +2,6 @@ package aloof.solve.consortium;
 
 import aloof.model.Unavailable;
 import aloof.proto.Question;
-import aloof.solve.plan.Planner;
 import aloof.solve.proof.Reuse;
 import aloof.task.Scheduler;
 import java.time.Duration;
@@ -10,7 +9,6 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Solves the runs that were asked together. A lone run is a group of one.
@@ -21,13 +19,6 @@ import java.util.function.Supplier;
  */
 public final class RunGroup {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
-
-  /**
-   * Whether a coordinator solves runs in waves. {@code -Daloof.waves=false} brings back the rounds
-   * of 0.6.0, which take longer but may let fewer records out of a cold run: journal/waves.md.
-   */
-  public static final boolean IN_WAVES =
-      Boolean.parseBoolean(System.getProperty("aloof.waves", "true"));
 
   private static final Duration RETRY = Duration.ofMillis(200);
 
@@ -40,13 +31,11 @@ public final class RunGroup {
   public record Member(Question question, Banks banks, RunKeeper keeper) {}
 
   private final List<Member> members;
-  private final Supplier<Planner> planners;
   private final Scheduler scheduler;
 
   /** After a failover the members are only those that are still running. */
-  public RunGroup(List<Member> members, Supplier<Planner> planners, Scheduler scheduler) {
+  public RunGroup(List<Member> members, Scheduler scheduler) {
     this.members = List.copyOf(members);
-    this.planners = planners;
     this.scheduler = scheduler;
   }
 
@@ -69,17 +58,14 @@ public final class RunGroup {
   }
 
   private Outcome solve(Member member, Hub.Earlier turn) {
-    boolean sideBySide = IN_WAVES && member.question.getMethod() == Question.Method.LADDER;
+    boolean sideBySide = member.question.getMethod() == Question.Method.LADDER;
     while (!member.keeper.stopped()) {
       if (!sideBySide && !turn.ended().isDone()) {
         scheduler.await(turn.ended(), RETRY);
         continue;
       }
       try {
-        return IN_WAVES
-            ? new Hub(member.question, member.banks, member.keeper, turn, scheduler).solve()
-            : new RunSolver(member.question, member.banks, member.keeper, planners.get(), scheduler)
-                .solve();
+        return new Hub(member.question, member.banks, member.keeper, turn, scheduler).solve();
       } catch (Unavailable e) {
         LOG.log(
             System.Logger.Level.INFO,

@@ -10,9 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/**
- * What a {@link RunSolver} needs from the coordinator that hosts it. By default nothing is kept.
- */
+/** What a {@link Hub} needs from the coordinator that hosts it. By default nothing is kept. */
 public interface RunKeeper {
   /**
    * Has the counts and the progress so far saved, for a successor. It returns once the snapshot can

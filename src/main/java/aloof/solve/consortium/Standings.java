@@ -3,8 +3,6 @@ package aloof.solve.consortium;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.proto.EntryMessage;
-import aloof.proto.Guidance;
-import aloof.proto.OwnScores;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,31 +74,10 @@ final class Standings {
     return identifier == null ? full() : named != null && named.score() == score();
   }
 
-  /** Whether a record with this bound has to be scored, as things stand. */
-  boolean isOpen(double bound) {
-    return !full() || bound > score() || (bound == score() && breaksTies());
-  }
-
   EntryMessage cutoff() {
     return named != null && breaksTies()
         ? named.toMessage()
         : EntryMessage.newBuilder().setScore(score()).build();
-  }
-
-  /** Adds all that a bank needs to give its own list's cut-off an id. */
-  void addOwnCutoff(Guidance.Builder guidance) {
-    if (full()) {
-      int ahead = (int) reaching(Math.nextUp(score()));
-      guidance.setOwnAhead(ahead).setOwnTies(ownScores(ahead));
-    }
-  }
-
-  /** A bank's own list from some place on, with all that tie its last. */
-  OwnScores ownScores(int from) {
-    var message = OwnScores.newBuilder();
-    best.subList(from, best.size())
-        .forEach(one -> message.addTokens(one.token).addScores(one.score));
-    return message.build();
   }
 
   void admit(List<Scored> scored) {

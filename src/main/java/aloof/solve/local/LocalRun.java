@@ -14,7 +14,6 @@ import aloof.solve.consortium.Banks;
 import aloof.solve.consortium.Outcome;
 import aloof.solve.consortium.RunGroup;
 import aloof.solve.consortium.RunKeeper;
-import aloof.solve.plan.MeasuredPlanner;
 import aloof.task.Scheduler;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
@@ -113,8 +112,7 @@ public final class LocalRun implements Banks, RunKeeper {
     try {
       var members = group.stream().map(each -> new RunGroup.Member(each, this, this)).toList();
       List<Outcome> outcomes =
-          new RunGroup(members, MeasuredPlanner::new, scheduler)
-              .start().stream().map(scheduler::join).toList();
+          new RunGroup(members, scheduler).start().stream().map(scheduler::join).toList();
       if (group.size() == 1 && outcomes.getFirst() instanceof Outcome.Proposal proposal) {
         precedent = Optional.of(Precedent.of(group.getFirst(), proposal));
       }
@@ -131,7 +129,7 @@ public final class LocalRun implements Banks, RunKeeper {
 
   @Override
   public CompletableFuture<BankReply> call(String name, BankRequest request) {
-    return scheduler.fork("own gateway", () -> gateway.handle(request, 1, Duration.ofDays(1)));
+    return scheduler.fork("own gateway", () -> gateway.handle(request, Duration.ofDays(1)));
   }
 
   @Override

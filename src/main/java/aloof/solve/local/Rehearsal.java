@@ -8,7 +8,6 @@ import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.bank.Machines;
-import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.shard.Holdings;
 import aloof.solve.shard.NodeSolver;
@@ -54,8 +53,7 @@ public final class Rehearsal implements Machines {
               holdings,
               IndexStore.inMemory(scheduler),
               ProofStore.inMemory(scheduler),
-              this,
-              MeasuredPlanner::new);
+              this);
       nodes.add(new NodeSolver(parts, scheduler));
     }
   }

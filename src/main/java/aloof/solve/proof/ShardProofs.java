@@ -58,7 +58,6 @@ public final class ShardProofs {
   private final LongHashSet confirmed = new LongHashSet();
   private final LongHashSet present = new LongHashSet();
   private final Citations citations;
-  private final LongHashSet groups = new LongHashSet();
 
   private volatile boolean checked;
 
@@ -122,11 +121,6 @@ public final class ShardProofs {
     return all;
   }
 
-  /** See {@link Reuse}. */
-  public boolean servesAgain() {
-    return Reuse.servesAgain(question);
-  }
-
   public Covers covers() {
     return covers;
   }
@@ -134,11 +128,6 @@ public final class ShardProofs {
   /** Whether it has heard which of its proofs hold, or has none. */
   public boolean isChecked() {
     return checked;
-  }
-
-  /** How many groups' confirmed proofs it has members of. */
-  public synchronized int groups() {
-    return groups.size();
   }
 
   public Vouchers vouch(Vouch request) {
@@ -174,7 +163,6 @@ public final class ShardProofs {
         part++;
       }
       int first = part;
-      boolean group = false;
       double reach = Math.sqrt(WitnessCounts.unpack(page.getReaches(i)));
       double bound = WitnessCounts.unpack(page.getBounds(i));
       for (; part < table.size() && table.handle(part) == handle; part++) {
@@ -187,15 +175,11 @@ public final class ShardProofs {
           } else if (bound < Double.POSITIVE_INFINITY
               && (role != Role.TWIN || page.getPresent(i))) {
             covers.seat(ref, seat(role == Role.MEMBER ? handle : 0, bound, reach, square));
-            group |= role == Role.MEMBER;
           }
           if (role == Role.CITER && page.getPresent(i) && neighborhood.holdsAll()) {
             citations.add(ref, handle, square);
           }
         }
-      }
-      if (group) {
-        groups.add(handle);
       }
       if (part > first && page.getPresent(i)) {
         present.add(handle);
@@ -314,12 +298,12 @@ public final class ShardProofs {
     // Among fewer neighbors a record scores more than the next run should expect.
     if (ref >= 0 && claim.hasHint() && neighborhood.holdsAll()) {
       Hint hint = claim.getHint();
+      // Up to 0.6.0 the value's lower half held a radius, which nothing reads.
       add(
           2L * k + (hint.getGroup() ? 1 : 0),
           Role.HINT,
           ref,
-          (long) Float.floatToIntBits(hint.getWorth()) << Integer.SIZE
-              | Float.floatToIntBits(hint.getRadius()));
+          (long) Float.floatToIntBits(hint.getWorth()) << Integer.SIZE);
     }
   }
 
@@ -348,7 +332,6 @@ public final class ShardProofs {
   public ShardReply.Builder recall(double floor, Selection listable, int most) {
     record Hinted(int ref, Hint.Builder hint) {}
     List<Hinted> found = new ArrayList<>();
-    int orphaned = 0;
     for (LiveParts parts : tables()) {
       ProofTable table = parts.table;
       int[] firstRefs = firstRefs(table);
@@ -357,19 +340,11 @@ public final class ShardProofs {
         var hint =
             Hint.newBuilder()
                 .setGroup(table.handle(part) % 2 == 1)
-                .setWorth(Float.intBitsToFloat((int) (bits >>> Integer.SIZE)))
-                .setRadius(Float.intBitsToFloat((int) bits));
+                .setWorth(Float.intBitsToFloat((int) (bits >>> Integer.SIZE)));
         int ref = firstRefs[table.piece(part)] + table.row(part);
         if (hint.getWorth() >= floor && parts.isLive(part) && listable.has(ref)) {
           found.add(new Hinted(ref, hint));
         }
-        orphaned +=
-            hint.getWorth() >= floor
-                    && hint.getGroup()
-                    && !parts.isLive(part)
-                    && table.idle(part) <= 1
-                ? 1
-                : 0;
       }
     }
     List<Hinted> best =
@@ -377,7 +352,7 @@ public final class ShardProofs {
             .collect(
                 Comparators.greatest(most, Comparator.comparingDouble(one -> one.hint.getWorth())));
     best.forEach(one -> index.expect(one.ref));
-    var reply = ShardReply.newBuilder().setOrphanedGroups(orphaned);
+    var reply = ShardReply.newBuilder();
     List<Bounded> records = new ArrayList<>();
     for (Hinted one : best) {
       records.add(new Bounded(index.id(one.ref), index.point(one.ref), Double.POSITIVE_INFINITY));

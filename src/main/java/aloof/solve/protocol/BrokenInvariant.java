@@ -61,13 +61,12 @@ public final class BrokenInvariant extends IllegalStateException {
 
   private static String words(Invariant invariant) {
     return switch (invariant) {
-      case RECORD_LOST -> "a record is lost between its shard and its region";
+      case RECORD_LOST -> "a record is lost between its shard and its gateway";
       case PARTITIONS_MISCOUNTED -> "the nodes' counts of records don't agree";
       case ANSWER_MISMATCHED -> "an answer doesn't match its question";
       case SCORE_OVER_BOUND -> "a score exceeds its bound";
       case CUTOFF_FELL -> "the list ends behind an earlier cut-off";
       case SCORE_NOT_VERDICT -> "a listed score is not its record's verdict";
-      case CREDIT_OVERDRAWN -> "too many new records would await a verdict";
       case STALLED -> "records are open, but nobody has work";
       case SEAL_BROKEN -> "a candidate or a key was not sealed by one of the run's banks";
       case MESSAGE_TOO_LARGE -> "a message is too large to send";

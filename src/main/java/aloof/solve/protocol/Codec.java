@@ -7,7 +7,6 @@ import aloof.proto.Adoption;
 import aloof.proto.BankRequestOrBuilder;
 import aloof.proto.Distances;
 import aloof.proto.Invariant;
-import aloof.proto.Measure;
 import aloof.proto.Points;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardReply;
@@ -26,9 +25,6 @@ public final class Codec {
 
   private static final int MAX_BATCH = 32_768;
 
-  /** The most candidates in one {@code Sealed}. One that is needed keeps all alive. */
-  public static final int SEALED_TOGETHER = 16;
-
   /**
    * An upper bound travels without so many bits of its float32 distance. That adds under 0.025%,
    * and the rise from one of a list to the next mostly fits a byte.
@@ -39,12 +35,7 @@ public final class Codec {
 
   /** Whether a bank can answer only with the run's key. */
   public static boolean needsKey(BankRequestOrBuilder request) {
-    return request.hasDisclose()
-        || request.hasAdvance()
-        || request.hasInquire()
-        || request.getBegin().hasTrail()
-        || request.getNews().getSealedCount() > 0
-        || request.getMeasure().getSealedCount() > 0;
+    return request.hasAdvance() || request.hasInquire() || request.getBegin().hasTrail();
   }
 
   /** The most records that one message may be about. */
@@ -193,7 +184,7 @@ public final class Codec {
     }
   }
 
-  /** Places in a log mostly follow each other, so their differences take a byte each. */
+  /** Rising numbers that lie close together take a byte each. */
   public static List<Integer> differences(int[] places) {
     return IntStream.range(0, places.length)
         .mapToObj(i -> places[i] - (i == 0 ? 0 : places[i - 1]))
@@ -204,10 +195,5 @@ public final class Codec {
     int[] places = new int[differences.size()];
     Arrays.setAll(places, i -> differences.get(i) + (i == 0 ? 0 : places[i - 1]));
     return places;
-  }
-
-  /** The squared radius for one of a request's candidates. Squaring a float32 is exact. */
-  public static double square(Measure measure, int candidate) {
-    return (double) measure.getRadii(candidate) * measure.getRadii(candidate);
   }
 }

@@ -15,9 +15,6 @@ public interface Nodes {
   static ShardReply reply(CompletableFuture<ShardReply> call, Scheduler scheduler) {
     ShardReply reply = scheduler.join(call);
     BrokenInvariant.check(!reply.hasBroken(), reply.getBroken());
-    if (reply.hasFailedCall()) {
-      throw new PeerFailure(reply.getFailedCall());
-    }
     return reply;
   }
 

@@ -1,6 +1,6 @@
 package aloof.solve.protocol;
 
-/** The heap from which a run's windows of candidates and its regions get their sizes. */
+/** The heap from which a run's windows of candidates get their sizes. */
 public final class RunHeap {
   private static final long ALL = Runtime.getRuntime().maxMemory();
 

@@ -6,6 +6,7 @@ import aloof.index.search.Index;
 import aloof.index.search.Ranked;
 import aloof.index.search.Search;
 import aloof.index.search.Selection;
+import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Adoption;
@@ -27,13 +28,18 @@ import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.Rung;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The ladder's first rungs: a shard bounds its records by its own index, and then by probes of 4
@@ -213,12 +219,33 @@ public final class HomeBounds {
               () -> lent.timed(() -> climber.climb(cutoff.score(), floor, beam)));
       for (long item : items) {
         int[] refs = listable.refs(Ranked.number(item));
-        List<Integer> open = LadderShard.firstOfEquals(refs, top, index, listable);
+        List<Integer> open = firstOfEquals(refs, top, index, listable);
         open.forEach(ref -> waiting.add(new Rising(ref, Ranked.bound(item))));
         settledById += refs.length - open.size();
       }
       taken += climber.rest() < floor ? beam : items.length;
     }
+  }
+
+  /**
+   * Equal records have equal scores, so all but the {@code top} smallest ids have that many ahead
+   * of them. But one that is no neighbor has one more of them near it.
+   */
+  private static List<Integer> firstOfEquals(int[] refs, int top, Index index, Selection listable) {
+    if (refs.length <= top) {
+      return Ints.asList(refs);
+    }
+    return Arrays.stream(refs)
+        .mapToObj(ref -> Map.entry(index.id(ref), ref))
+        .collect(
+            Collectors.partitioningBy(
+                record -> listable.isNeighbor(record.getValue()),
+                Comparators.least(top, Map.Entry.<RecordId, Integer>comparingByKey())))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** The highest of those that wait for a rung, in the order of their rows. */
@@ -262,7 +289,6 @@ public final class HomeBounds {
               .setNeighbors(k + 1)
               .setCells(order.getCells())
               .setOwn(true)
-              .setFresh(true)
               .build();
       ShardReply reply =
           prober.probe(

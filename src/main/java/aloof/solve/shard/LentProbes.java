@@ -141,8 +141,7 @@ final class LentProbes implements Climber.Plan {
     List<Search.Query> queries =
         Lists.transform(
             index.points(refs), point -> new Search.Query(point, Double.POSITIVE_INFINITY));
-    SearchKind kind =
-        SearchKind.newBuilder().setNeighbors(k).setCells(cells).setOwn(true).setFresh(true).build();
+    SearchKind kind = SearchKind.newBuilder().setNeighbors(k).setCells(cells).setOwn(true).build();
     ShardReply reply = through.probe(Codec.search(queries, kind).build(), span, 1);
     if (reply.getMissedCount() > 0) {
       return new double[0];

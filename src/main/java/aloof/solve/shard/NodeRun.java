@@ -1,50 +1,30 @@
 package aloof.solve.shard;
 
 import aloof.index.search.Index;
-import aloof.index.search.Search;
 import aloof.index.store.Shard;
-import aloof.model.Neighborhood;
 import aloof.model.Schema;
-import aloof.model.Unavailable;
-import aloof.proto.Claim;
-import aloof.proto.Measure;
-import aloof.proto.NodeRelay;
 import aloof.proto.Phase;
 import aloof.proto.Question;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
-import aloof.proto.ShardRoster;
-import aloof.solve.plan.Planner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.proof.ShardProofs;
-import aloof.solve.protocol.CandidateLog;
-import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
-import aloof.solve.region.Region;
 import aloof.timeline.Marks;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * One run on one node: the shards that it answers for, the regions that it owns, and its part of
- * the tree.
- */
+/** One run on one node: the shards that it answers for and its part of the tree. */
 final class NodeRun {
-  /** What belongs to one gateway. */
-  private record Session(long term, CandidateLog log, FanOut fanOut) {}
-
   /**
    * Its share of the node's heap. The first two refuse if the node lacks the room.
    *
@@ -57,11 +37,9 @@ final class NodeRun {
 
   private final NodeSolver.Parts parts;
   private final Schema schema;
-  private final Nodes nodes;
   private final Spread spread;
   private final Repeats repeats;
   private final PlainScan scan;
-  private final Planner planner;
   private final Heap heap;
   private final Marks marks;
   private final RunScheduler scheduler;
@@ -69,11 +47,6 @@ final class NodeRun {
 
   /** The partitions of the shards that it has agreed to prepare. */
   private final Set<List<Integer>> granted = new HashSet<>();
-
-  /** By the bank's sections of partitions, on which a region's lists depend, and then by number. */
-  private final Map<List<Integer>, Map<Integer, Region>> regions = new HashMap<>();
-
-  private @Nullable Session session;
 
   NodeRun(
       NodeSolver.Parts parts,
@@ -86,11 +59,9 @@ final class NodeRun {
     this.heap = heap;
     this.parts = parts;
     this.schema = schema;
-    this.nodes = nodes;
     spread = new Spread(nodes, scheduler);
     repeats = new Repeats(scheduler);
     scan = new PlainScan(schema, scheduler);
-    planner = parts.planners().get();
     this.scheduler = scheduler;
   }
 
@@ -99,25 +70,17 @@ final class NodeRun {
   }
 
   /**
-   * About the heap that its ladders, regions and candidates take. It errs low, so that no run is
-   * refused that would have fitted.
+   * About the heap that its ladders take. It errs low, so that no run is refused that would have
+   * fitted.
    */
   synchronized long ladderBytes() {
-    return (session == null ? 0 : session.log.bytes())
-        + shards.values().stream()
-            .filter(shard -> shard.state() == Future.State.SUCCESS)
-            .mapToLong(shard -> shard.resultNow().ladderBytes())
-            .sum()
-        + regions.values().stream()
-            .flatMap(byNumber -> byNumber.values().stream())
-            .mapToLong(Region::bytes)
-            .sum();
+    return shards.values().stream()
+        .filter(shard -> shard.state() == Future.State.SUCCESS)
+        .mapToLong(shard -> shard.resultNow().ladderBytes())
+        .sum();
   }
 
   ShardReply handle(ShardRequest request) {
-    if (request.hasRelay()) {
-      return relay(request);
-    }
     if (request.getSpanCount() > 0) {
       return spread.gather(
           request.toBuilder().clearSpan().build(), request.getSpanList(), 0, this::handle);
@@ -202,10 +165,7 @@ final class NodeRun {
   }
 
   private static Phase phase(ShardRequest request) {
-    SearchKind kind =
-        request.hasSearch()
-            ? request.getSearch().getKind()
-            : request.getRelay().getMeasure().getKind();
+    SearchKind kind = request.getSearch().getKind();
     return kind.getNeighbors() == 0
         ? Phase.BOUNDS
         : kind.getCells() > 0 ? Phase.PROBES : Phase.SEARCHES;
@@ -230,7 +190,6 @@ final class NodeRun {
         index,
         new ShardProofs(question, schema, rows.byPartition, index, proofs(request), scheduler),
         new ShardRun.Opening(scheduler.nanos() - start, scheduler.cpuNanos() - cpuBefore),
-        planner,
         bytes -> heap.classic.accept(partitions, bytes),
         heap.gate,
         scheduler);
@@ -247,106 +206,5 @@ final class NodeRun {
             || request.getHelping()
         ? ProofStore.inMemory(scheduler)
         : parts.proofs();
-  }
-
-  private ShardReply relay(ShardRequest request) {
-    NodeRelay relay = request.getRelay();
-    Session current = session(request);
-    var reply = ShardReply.newBuilder();
-    if (current.log.append(relay.getNews())
-        && relay.getStepCase() != NodeRelay.StepCase.STEP_NOT_SET) {
-      reply =
-          current
-              .log
-              .points(relay.getMeasure().getMeasure())
-              .map(points -> step(request, points, current))
-              .orElse(reply.setLacksPoints(true));
-    }
-    CandidateLog.Cursor end = current.log.end();
-    return reply.setCandidates(end.candidates()).setVerdicts(end.verdicts()).build();
-  }
-
-  private ShardReply.Builder step(ShardRequest request, List<double[]> points, Session current) {
-    List<String> branch = request.getRelay().getNodesList();
-    List<CompletableFuture<ShardReply>> calls =
-        new ArrayList<>(
-            current.fanOut.send(
-                request, () -> Codec.points(points), branch.subList(1, branch.size())));
-    calls.add(scheduler.fork("own step", () -> ownStep(request, points, current.log)));
-    return FanOut.merge(request, Nodes.replies(calls, scheduler)).setStepped(true);
-  }
-
-  private synchronized Session session(ShardRequest request) {
-    NodeRelay relay = request.getRelay();
-    if (session != null && relay.getTerm() < session.term) {
-      throw new Unavailable("That gateway has been replaced.");
-    }
-    if (session == null || session.log.attempt() != relay.getNews().getAttempt()) {
-      CandidateLog log =
-          new CandidateLog(relay.getNews().getAttempt(), request.getQuestion().getMethod());
-      int limit = Codec.batchLimit(schema.size(), request.getQuestion().getNeighbors());
-      session = new Session(relay.getTerm(), log, new FanOut(nodes, log, limit, scheduler));
-    }
-    return session;
-  }
-
-  private ShardReply ownStep(ShardRequest request, List<double[]> points, CandidateLog log) {
-    NodeRelay relay = request.getRelay();
-    List<ShardSearches.Ask> queries = queries(relay.getMeasure().getMeasure(), points, log);
-    List<ShardReply> replies = new ArrayList<>();
-    List<ShardReply> regionReplies = new ArrayList<>();
-    int section = -1;
-    for (ShardRoster.Member member : relay.getRoster().getMembersList()) {
-      if (member.getNode().equals(parts.name())) {
-        if (relay.hasRefine() && member.getSection() != section) {
-          regionReplies.add(region(request, member.getSection()).refine(request, nodes, log));
-        }
-        replies.add(
-            onShard(
-                request, member.getPartitionsList(), shard -> shard.step(relay, queries).build()));
-      }
-      section = member.getSection();
-    }
-    // Rungs are listed in order of first mention.
-    replies.addAll(regionReplies);
-    return FanOut.merge(request, replies).build();
-  }
-
-  private static List<ShardSearches.Ask> queries(
-      Measure measure, List<double[]> points, CandidateLog log) {
-    int[] places = Codec.places(measure.getCandidatesList());
-    List<ShardSearches.Ask> queries = new ArrayList<>();
-    for (int c = 0; c < places.length; c++) {
-      CandidateLog.Candidate candidate = log.get(places[c]);
-      Claim claim = measure.getClaimsCount() > 0 ? measure.getClaims(c) : null;
-      if (claim != null && candidate.own()) {
-        claim = claim.toBuilder().setId(candidate.name()).build();
-      }
-      queries.add(
-          new ShardSearches.Ask(new Search.Query(points.get(c), Codec.square(measure, c)), claim));
-    }
-    return queries;
-  }
-
-  private synchronized Region region(ShardRequest request, int number) {
-    Map<Integer, Integer> sectionOf = new TreeMap<>();
-    for (ShardRoster.Member member : request.getRelay().getRoster().getMembersList()) {
-      member
-          .getPartitionsList()
-          .forEach(partition -> sectionOf.put(partition, member.getSection()));
-    }
-    return regions
-        .computeIfAbsent(List.copyOf(sectionOf.values()), _ -> new HashMap<>())
-        .computeIfAbsent(
-            number,
-            _ ->
-                new Region(
-                    number,
-                    schema.size(),
-                    request.getQuestion().getNeighbors(),
-                    Neighborhood.of(request.getQuestion()),
-                    planner,
-                    heap.ladder,
-                    scheduler));
   }
 }

@@ -4,29 +4,23 @@ import aloof.index.store.IndexStore;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
-import aloof.proto.FailedCall;
 import aloof.proto.Invariant;
 import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
-import aloof.solve.plan.Planner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.EndedRuns;
 import aloof.solve.protocol.Nodes;
-import aloof.solve.protocol.PeerFailure;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
 import aloof.timeline.Marks;
-import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of all runs. */
@@ -49,12 +43,7 @@ public final class NodeSolver {
 
   /** What a node gives its solver. {@code peers} reaches the bank's other nodes. */
   public record Parts(
-      String name,
-      Holdings holdings,
-      IndexStore indexes,
-      ProofStore proofs,
-      Nodes peers,
-      Supplier<Planner> planners) {}
+      String name, Holdings holdings, IndexStore indexes, ProofStore proofs, Nodes peers) {}
 
   private static final class Session {
     final NodeRun run;
@@ -118,8 +107,6 @@ public final class NodeSolver {
   public ShardReply handle(ShardRequest request) {
     try {
       return BrokenInvariant.checkSize(answer(request));
-    } catch (PeerFailure e) {
-      return ShardReply.newBuilder().setFailedCall(e.call()).build();
     } catch (RuntimeException e) {
       if (!BrokenInvariant.isBug(e)) {
         throw e;
@@ -180,27 +167,13 @@ public final class NodeSolver {
         (node, request) ->
             node.equals(parts.name)
                 ? scheduler.fork("own share", () -> handle(request))
-                : callPeer(node, request),
+                : parts.peers.call(node, request),
         new NodeRun.Heap(
             (partitions, bytes) -> claim(run, partitions, bytes),
             () -> claimLadder(run),
             working.gate(first.getQuestion().getAside())),
         run == 0 || first.getQuestion().getMethod() == Question.Method.SCORE ? Marks.NONE : marks,
         new RunScheduler(scheduler));
-  }
-
-  private CompletableFuture<ShardReply> callPeer(String node, ShardRequest request) {
-    var call = FailedCall.newBuilder().setCaller(parts.name).setCallee(node);
-    return parts
-        .peers
-        .call(node, request)
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    Throwables.getCausalChain(failure).stream()
-                            .anyMatch(Unavailable.class::isInstance)
-                        ? new PeerFailure(call.build())
-                        : failure));
   }
 
   /** A claim replaces its shard's last one, and ends with its session. */
@@ -284,7 +257,7 @@ public final class NodeSolver {
       Session old = all.next();
       if (now - old.usedAt > limit.toNanos() && old.calls == 0) {
         all.remove();
-        // Its own step outlives a call in which a peer has failed.
+        // Its own step outlives a call that has gone on without it.
         old.run.end();
       }
     }

@@ -13,24 +13,18 @@ import aloof.proto.Adoption;
 import aloof.proto.Adoptions;
 import aloof.proto.Confirm;
 import aloof.proto.Invariant;
-import aloof.proto.NodeRelay;
 import aloof.proto.Question;
-import aloof.proto.RegionReport;
 import aloof.proto.SearchKind;
-import aloof.proto.ShardClimb;
 import aloof.proto.ShardLift;
-import aloof.proto.ShardPull;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardSearch;
-import aloof.solve.plan.Planner;
 import aloof.solve.proof.ShardProofs;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
-import aloof.solve.region.RegionMap;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -43,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRun {
   /** What opening the index took. Gateways time their stand-ins by it. */
   record Opening(long nanos, long cpuNanos) {}
-
-  /** Records to set aside at once, which bounds the memory of the rungs below. */
-  private static final int TURN_BEAM = 32_768;
 
   private final Question question;
   private final Schema schema;
@@ -61,7 +52,6 @@ public final class ShardRun {
   private final Selection listable;
 
   private final Opening opening;
-  private final Planner planner;
 
   /** Takes the bytes that it is about to hold, and refuses if the node lacks them. */
   private final LongConsumer heap;
@@ -72,7 +62,6 @@ public final class ShardRun {
   private final ShardSearches searches;
   private final Cutoff cutoff = new Cutoff();
   private volatile boolean failed;
-  private volatile @Nullable LadderShard ladder;
   private volatile @Nullable HomeBounds home;
   private @Nullable ClassicShard classic;
 
@@ -83,7 +72,6 @@ public final class ShardRun {
       Index index,
       ShardProofs proofs,
       Opening opening,
-      Planner planner,
       LongConsumer heap,
       WorkingMemory.Gate gate,
       RunScheduler scheduler) {
@@ -102,7 +90,6 @@ public final class ShardRun {
         Invariant.PARTITIONS_MISCOUNTED);
     listable = inWindow.against(neighbors);
     this.opening = opening;
-    this.planner = planner;
     this.heap = heap;
     this.gate = gate;
     this.scheduler = scheduler;
@@ -119,9 +106,8 @@ public final class ShardRun {
   }
 
   long ladderBytes() {
-    LadderShard current = ladder;
     HomeBounds bounds = home;
-    return (current == null ? 0 : current.bytes()) + (bounds == null ? 0 : bounds.bytes());
+    return bounds == null ? 0 : bounds.bytes();
   }
 
   ShardReply lift(ShardRequest request, HomeBounds.Prober prober) {
@@ -133,13 +119,10 @@ public final class ShardRun {
     cutoff.raise(request.getCutoff());
     ShardReply.Builder reply =
         switch (request.getStepCase()) {
-          case CLIMB -> climb(request.getClimb());
-
           case VOUCH ->
               unlessFailed(
                   () -> ShardReply.newBuilder().setVouchers(proofs.vouch(request.getVouch())));
           case CONFIRM -> unlessFailed(() -> confirm(request.getConfirm()));
-          case PULL -> pull(request.getPull());
           case PEEK ->
               inTurn(
                   () ->
@@ -156,7 +139,7 @@ public final class ShardRun {
           case FETCH ->
               unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, rows, schema)));
           case PREPARE -> ShardReply.newBuilder().setPrepared(true);
-          case FORGET, LIFT, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
+          default -> throw new IllegalArgumentException("no step");
         };
     return counted(reply);
   }
@@ -170,20 +153,6 @@ public final class ShardRun {
         .build();
   }
 
-  /** Its part of a step for all nodes. A search has these queries. */
-  ShardReply.Builder step(NodeRelay relay, List<ShardSearches.Ask> queries) {
-    ShardReply.Builder reply =
-        switch (relay.getStepCase()) {
-          case MEASURE -> search(relay.getMeasure().getKind(), queries);
-          case VOUCH ->
-              unlessFailed(
-                  () -> ShardReply.newBuilder().setVouchers(proofs.vouch(relay.getVouch())));
-          case CONFIRM -> unlessFailed(() -> confirm(relay.getConfirm()));
-          case REFINE, STEP_NOT_SET -> tallies();
-        };
-    return reply.setRecords(index.records());
-  }
-
   private ShardReply.Builder confirm(Confirm page) {
     proofs.confirm(page);
     return ShardReply.newBuilder();
@@ -191,12 +160,8 @@ public final class ShardRun {
 
   private ShardReply.Builder adopt(Adoptions order) {
     order.getCitationsList().forEach(proofs::cite);
-    LadderShard current = ladder;
     for (Adoption adoption : order.getAdoptionsList()) {
-      int ref =
-          home != null || (current != null && current.section == adoption.getSection())
-              ? index.stored().find(new RecordId(adoption.getId()))
-              : -1;
+      int ref = home != null ? index.stored().find(new RecordId(adoption.getId())) : -1;
       if (ref >= 0) {
         proofs.covers().adopt(ref, Codec.seat(adoption));
       }
@@ -234,49 +199,6 @@ public final class ShardRun {
     ShardReply.Builder reply = bounds.report(order);
     reply.getLiftedBuilder().setUnchecked(!checked);
     return reply.mergeFrom(tallies().build());
-  }
-
-  private ShardReply.Builder climb(ShardClimb order) {
-    LadderShard shard = inTurn(() -> ladder(order));
-    List<double[]> poles =
-        order.getTrain() && proofs.isChecked()
-            ? inTurn(
-                () ->
-                    gate.hold(
-                        shard.workBytes(RegionMap.SAMPLE * order.getSections()),
-                        () -> shard.train(order)))
-            : Codec.points(
-                order.getPoles(),
-                order.getPoles().getSerializedSize() == 0
-                    ? 0
-                    : RegionMap.poles(order.getSections()));
-    boolean more = proofs.isChecked();
-    for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
-      int beam = Math.min(left, TURN_BEAM);
-      more = inTurn(() -> gate.hold(shard.workBytes(beam), () -> shard.climb(order, beam, poles)));
-    }
-    return tallies()
-        .setStand(shard.stand())
-        .setPoles(Codec.points(order.getTrain() ? poles : List.of()));
-  }
-
-  /** A new gateway may have other sections, and then other regions. */
-  private LadderShard ladder(ShardClimb order) {
-    LadderShard current = ladder;
-    if (current == null || !current.serves(order)) {
-      current =
-          new LadderShard(question, order, index, listable, proofs, cutoff, planner, scheduler);
-      ladder = current;
-    }
-    return current;
-  }
-
-  private ShardReply.Builder pull(ShardPull pull) {
-    LadderShard current = ladder;
-    if (current == null || current.stand().getIncarnation() != pull.getIncarnation()) {
-      throw new Unavailable("The shard has started again.");
-    }
-    return unlessFailed(() -> current.read(pull));
   }
 
   private ClassicShard classic(long attempt) {
@@ -337,24 +259,19 @@ public final class ShardRun {
         reply.addAdoptions(Codec.adoption(q, seat));
       }
     }
-    return reply
-        .setMicros(answers.stream().mapToDouble(ShardSearches.Answer::micros).sum())
-        .setDistances(
-            Codec.distances(
-                Lists.transform(answers, ShardSearches.Answer::squares), kind.getCells() == 0));
+    return reply.setDistances(
+        Codec.distances(
+            Lists.transform(answers, ShardSearches.Answer::squares), kind.getCells() == 0));
   }
 
   /** A reply with what its rungs have settled, and their times. */
   ShardReply.Builder tallies() {
-    LadderShard current = ladder;
     HomeBounds bounds = home;
     return ShardReply.newBuilder()
-        .setReport(RegionReport.newBuilder().setFrontier(-1).setHighest(-1))
         .setIndexNanos(opening.nanos())
         .addAllRungs(
             new Tallies()
                 .add("index", 0, 0, opening.cpuNanos())
-                .addAll(current == null ? List.of() : current.tallies())
                 .addAll(bounds == null ? List.of() : bounds.tallies())
                 .addAll(searches.times.list())
                 .list());

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The searches that wait for a shard. Every region sends its own few queries, and fetching a cell
+ * The searches that wait for a shard. Many sections send their own few queries, and fetching a cell
  * costs as much as measuring ten queries against it. So all that are of one kind share a sweep, and
  * those that arrive during it share the next. Safe for many threads.
  */
@@ -34,11 +34,8 @@ final class ShardSearches {
   /** A query. With a claim, what is found becomes a proof, and the answer is empty. */
   record Ask(Search.Query query, @Nullable Claim claim) {}
 
-  /**
-   * A query's nearest squares, and the seat that one of the bank's records could take there, and
-   * its share of the work.
-   */
-  record Answer(double[] squares, Covers.@Nullable Seat seat, double micros) {}
+  /** A query's nearest squares, and the seat that one of the bank's records could take there. */
+  record Answer(double[] squares, Covers.@Nullable Seat seat) {}
 
   private static final class Waiting {
     final List<Ask> queries;
@@ -52,15 +49,12 @@ final class ShardSearches {
   /** A shard's most witnesses of one proof, in multiples of k. */
   private static final int WITNESSES = 4;
 
-  private static final double WORK_A_MICROSECOND = 2000;
-
   private record Kind(SearchKind search, boolean proving) {}
 
   private record Line(SerialQueue turns, Queue<Waiting> waiting) {}
 
   final Tallies times = new Tallies();
 
-  private final RecentFinds recent = new RecentFinds();
   private final Index index;
   private final ShardProofs proofs;
   private final WorkingMemory.Gate gate;
@@ -117,60 +111,29 @@ final class ShardSearches {
       from += each.queries.size();
     }
     times.add(
-        kind.proving
-            ? "new proofs"
-            : kind.search.getMembers()
-                ? "searches for members"
-                : kind.search.getCells() > 0 ? "probes" : "exact searches",
+        kind.proving ? "new proofs" : kind.search.getCells() > 0 ? "probes" : "exact searches",
         0,
         0,
         scheduler.cpuNanos() - start);
   }
 
   private List<Answer> run(SearchKind kind, List<Search.Query> queries) {
-    int k = kind.getNeighbors();
+    return Streams.zip(
+            queries.stream(),
+            find(queries, kind.getNeighbors(), new Search.Probe(kind.getCells(), false)).stream(),
+            (query, near) ->
+                new Answer(
+                    Search.Neighbor.squares(near),
+                    kind.getOwn() ? proofs.covers().beside(query.point(), near) : null))
+        .toList();
+  }
+
+  private List<List<Search.Neighbor>> find(
+      List<Search.Query> queries, int most, Search.Probe probe) {
     Search search = new Search(index, scheduler);
-    List<List<Search.Neighbor>> found =
-        find(search, kind, queries, kind.getMembers() && !kind.getOwn() ? WITNESSES * k : k);
-    // Few of the records that get a first probe at home ever need a proof.
-    boolean kept =
-        !kind.getFresh()
-            && (!kind.getOwn() || kind.getCells() == 0 || kind.getMeasured())
-            && (kind.getMembers() || proofs.servesAgain());
-    List<Answer> answers = new ArrayList<>();
-    for (int q = 0; q < queries.size(); q++) {
-      List<Search.Neighbor> near = found.get(q);
-      if (kept) {
-        recent.add(queries.get(q).point(), near);
-      }
-      answers.add(
-          new Answer(
-              Search.Neighbor.squares(near.subList(0, Math.min(k, near.size()))),
-              seat(kind, queries.get(q), near),
-              search.work() / WORK_A_MICROSECOND / queries.size()));
-    }
-    return answers;
-  }
-
-  private Covers.@Nullable Seat seat(
-      SearchKind kind, Search.Query query, List<Search.Neighbor> near) {
-    if (!kind.getOwn()) {
-      return null;
-    }
-    return kind.getFresh()
-        ? proofs.covers().beside(query.point(), near)
-        : kind.getMembers() ? proofs.covers().beside(near) : null;
-  }
-
-  private static List<List<Search.Neighbor>> find(
-      Search search, SearchKind kind, List<Search.Query> queries, int most) {
-    return kind.getCells() == 0
+    return probe.cells() == 0
         ? search.exact(queries, most)
-        : search.near(
-            queries,
-            most,
-            new Search.Probe(kind.getCells(), kind.getMeasured()),
-            kind.getMembers());
+        : search.near(queries, most, probe, false);
   }
 
   private List<Answer> prove(SearchKind kind, List<Ask> asks) {
@@ -180,19 +143,10 @@ final class ShardSearches {
     for (Ask ask : asks) {
       Claim claim = Objects.requireNonNull(ask.claim);
       double[] rings = Rings.of(claim);
-      double square = rings.length == 0 ? -1 : rings[rings.length - 1];
-      List<Search.Neighbor> known =
-          square < 0
-              ? List.of()
-              : kind.getFresh() ? null : recent.around(ask.query.point(), square);
-      if (known != null) {
-        findings.add(new ShardProofs.Finding(claim, known));
+      if (rings.length == 0) {
+        findings.add(new ShardProofs.Finding(claim, List.of()));
       } else {
-        // A probe passes over the records that the index's margins put outside its radius, which in
-        // a tight group can be all.
-        queries.add(
-            new Search.Query(
-                ask.query.point(), Math.max(square, kind.getCells() > 0 ? ask.query.square() : 0)));
+        queries.add(new Search.Query(ask.query.point(), rings[rings.length - 1]));
         unknown.add(claim);
       }
     }
@@ -200,12 +154,9 @@ final class ShardSearches {
         queries.isEmpty()
             ? List.of()
             : find(
-                new Search(index, scheduler),
-                kind.toBuilder().setMeasured(true).build(),
-                queries,
-                WITNESSES * kind.getNeighbors());
+                queries, WITNESSES * kind.getNeighbors(), new Search.Probe(kind.getCells(), true));
     Streams.zip(unknown.stream(), found.stream(), ShardProofs.Finding::new).forEach(findings::add);
     proofs.prove(findings);
-    return Collections.nCopies(asks.size(), new Answer(Squares.NONE, null, 0));
+    return Collections.nCopies(asks.size(), new Answer(Squares.NONE, null));
   }
 }

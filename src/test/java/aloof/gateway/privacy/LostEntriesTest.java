@@ -7,9 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Unavailable;
+import aloof.proto.AdvanceReply;
 import aloof.proto.BankReply;
 import aloof.proto.BankSpending;
-import aloof.proto.DiscloseReply;
+import aloof.proto.Batch;
 import aloof.proto.Question;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
@@ -182,7 +183,7 @@ class LostEntriesTest {
     assertEquals(2, limits.record(run, TestBank.candidates(TestBank.ids(1, 2)), TestBank.RECORDS));
     BankReply reply =
         BankReply.newBuilder()
-            .setDisclose(DiscloseReply.newBuilder().addTokens(ByteString.EMPTY))
+            .setAdvance(AdvanceReply.newBuilder().setBatch(Batch.newBuilder().addTokens(0)))
             .build();
     Consumer<BankSpending> away =
         _ -> {

@@ -209,7 +209,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
 
   private void reply(long run) {
     BankReply.Builder reply = BankReply.newBuilder();
-    reply.getDiscloseBuilder().addTokens(ByteString.EMPTY);
+    reply.getAdvanceBuilder().getBatchBuilder().addTokens(0);
     privacy.limits().beforeSending(run, reply.build(), spent -> ledger.add("a", spent));
   }
 

@@ -11,7 +11,7 @@ import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;
@@ -114,7 +114,7 @@ class PublishedTest {
     DoubleFunction<double[]> at = first -> Arrays.copyOf(new double[] {first}, features);
     wide.add(new Published.Shown(1, 11, at.apply(1), 50));
     double[] far = at.apply(100);
-    for (int c = 0; c < CandidateLog.window(features) + 300; c++) {
+    for (int c = 0; c < Candidates.window(features) + 300; c++) {
       wide.add(new Published.Shown(1, 100 + c, far, 50));
       wide.catchUp();
     }

@@ -8,28 +8,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.index.search.Search;
 import aloof.index.store.IndexStore;
 import aloof.model.LiveRows;
-import aloof.model.Neighborhood;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.model.Unavailable;
-import aloof.proto.NodeRelay;
 import aloof.proto.Question;
-import aloof.proto.Refine;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardLift;
 import aloof.proto.ShardPeek;
-import aloof.proto.ShardPull;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.rpc.Network;
 import aloof.solve.MemoryRows;
-import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.proof.ProofStore;
-import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
-import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
-import aloof.solve.region.Region;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import aloof.testing.KnownBug;
@@ -99,8 +90,7 @@ class NodeSolverTest {
           (_, partitions, _) -> List.of(rows("piece " + partitions)),
           IndexStore.inMemory(scheduler),
           ProofStore.inMemory(scheduler),
-          (_, _) -> CompletableFuture.completedFuture(ShardReply.getDefaultInstance()),
-          MeasuredPlanner::new);
+          (_, _) -> CompletableFuture.completedFuture(ShardReply.getDefaultInstance()));
 
   private final NodeSolver node =
       new NodeSolver(parts, RECORDS * (4 * K + 20) * 3L / 2, 0, watched);
@@ -214,54 +204,11 @@ class NodeSolverTest {
   }
 
   @Test
-  void aRegionIsRefusedBeforeItPullsWhatWouldNotFit() {
-    ShardRequest.Builder request = request(1);
-    NodeRelay.Builder relay = request.getRelayBuilder().addNodes("node");
-    relay.setRefine(Refine.getDefaultInstance());
-    relay
-        .getRosterBuilder()
-        .addMembersBuilder()
-        .setNode("node")
-        .addPartitions(0)
-        .getStandBuilder()
-        .addHanded(10 * RECORDS);
-    assertThrows(Refusal.class, () -> node.handle(request.build()));
-  }
-
-  @Test
   void anotherRunCountsUntilItHasEnded() {
     peek(1, 0, 1);
     assertThrows(Refusal.class, () -> peek(2, 0, 1));
     var _ = node.handle(request(1).setForget(true).build());
     peek(3, 0, 1);
-  }
-
-  @Test
-  void aPullLeavesRoomForTheDistancesThatItsRecordsCite() {
-    int neighbors = 1000;
-    CompletableFuture<ShardPull> pulled = new CompletableFuture<>();
-    Nodes peers =
-        (_, asked) -> {
-          pulled.complete(asked.getPull());
-          return CompletableFuture.failedFuture(new Unavailable("It has no peers."));
-        };
-    ShardRequest.Builder request = request(1);
-    request
-        .getRelayBuilder()
-        .setRefine(Refine.getDefaultInstance())
-        .getRosterBuilder()
-        .addMembersBuilder()
-        .setNode("other")
-        .addPartitions(0)
-        .getStandBuilder()
-        .addHanded(100_000);
-    Neighborhood all = Neighborhood.of(request.getQuestion());
-    var region = new Region(0, 1, neighbors, all, new MeasuredPlanner(), () -> {}, scheduler);
-    var log = new CandidateLog(1, Question.Method.LADDER);
-    assertThrows(Unavailable.class, () -> region.refine(request.build(), peers, log));
-    long records = pulled.resultNow().getTo();
-    assertTrue(records > 0);
-    assertTrue(records * neighbors * Float.BYTES < Network.MAX_MESSAGE_BYTES, records + " records");
   }
 
   @Test

@@ -15,7 +15,6 @@ import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
-import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.proof.ShardProofs;
 import aloof.solve.protocol.RunScheduler;
@@ -74,7 +73,6 @@ class ShardRunTest {
         new ShardProofs(
             question, schema, Map.of(0, pieces), index, ProofStore.inMemory(scheduler), scheduler),
         new ShardRun.Opening(0, 0),
-        new MeasuredPlanner(),
         _ -> {},
         new WorkingMemory(() -> 0, scheduler).gate(false),
         scheduler);

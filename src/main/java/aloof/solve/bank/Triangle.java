@@ -1,10 +1,10 @@
-package aloof.solve.region;
+package aloof.solve.bank;
 
 import aloof.model.Score;
 import java.util.Arrays;
 
 /** Bounds the score of a record p from a bound on that of another, q. */
-public final class Triangle {
+final class Triangle {
   private Triangle() {}
 
   /**
@@ -15,7 +15,7 @@ public final class Triangle {
    *
    * @param square the defining squared distance of the two
    */
-  public static double bound(double[] p, double[] q, double square, double boundOfQ, int k) {
+  static double bound(double[] p, double[] q, double square, double boundOfQ, int k) {
     if (square == 0 && Arrays.equals(p, q)) {
       return boundOfQ;
     }
