@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class BankWaves extends BankPart {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
 
+  /** On an ordinary night, the shards hand over about one record in so many. */
+  private static final int UNPROVEN = 32_768;
+
   private final Centers centers;
   private final Inflow inflow;
   private final HomeLadder home;
@@ -276,7 +279,8 @@ final class BankWaves extends BankPart {
     }
     home.finish(contenders.left, one -> !one.exact);
     if (order.hasRecall()) {
-      home.prepare(order.getRecall(), contenders.left.size());
+      home.prepare(
+          order.getRecall(), (int) Math.max(contenders.left.size(), view.records() / UNPROVEN));
     } else if (free && !order.getCounting() && order.getRound() == 0 && level > 0) {
       home.prepare(level, gate.usual(order));
     }
@@ -297,7 +301,7 @@ final class BankWaves extends BankPart {
                 contenders.left.size() - before,
                 contenders.open().count()));
     // A forecast takes every verdict over the cut-off for a score.
-    return showsAll ? 0 : level;
+    return showsAll ? 0 : Math.max(level, order.getLeast());
   }
 
   private WaveReport end(Wave order, EntryMessage shared) {

@@ -230,6 +230,11 @@ final class Chooser {
             .stream()
             .filter(allowed)
             .toList();
+    if (ready.isEmpty()) {
+      // A rerun scores all its candidates if one that its first run kept at home stays open.
+      home.searchFor(
+          contenders.open().filter(one -> one.bound >= wave.getLeast() && !allowed.test(one)));
+    }
     depth = ready.size() < wanted ? 0 : ready.getLast().bound;
     int left = contenders.left.size();
     forecast.observe(left);

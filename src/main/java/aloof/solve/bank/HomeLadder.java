@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * The rungs between the shards and the bank's edge: probes of 64 sections and of all, and an exact
@@ -125,6 +126,11 @@ final class HomeLadder {
       search(doubtful);
       searched += doubtful.size();
     }
+  }
+
+  /** Gives the ready ones among some records their exact search, if they lack it. */
+  void searchFor(Stream<Contender> records) {
+    search(records.filter(one -> one.isReady() && !one.searched).toList());
   }
 
   /** The same without the exact searches that only spare disclosures. */

@@ -16,6 +16,7 @@ import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.RunScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,10 @@ final class Broker {
 
   /** By token. */
   private final SortedMap<Integer, Known> known = new TreeMap<>();
+
+  // The answers that it hasn't waited for.
+  private final List<CompletableFuture<Distances>> showing = new ArrayList<>();
+  private final List<CompletableFuture<Distances>> proving = new ArrayList<>();
 
   private @Nullable Trail trail;
   private long batches;
@@ -119,7 +125,18 @@ final class Broker {
 
   /** While a wave lasts, the other banks' inquiries wait a little for this one's. */
   <T> T during(Supplier<T> wave) {
-    return relay.during(wave);
+    T report = relay.during(wave);
+    // The next wave would send the records that they settle.
+    showing.forEach(scheduler::join);
+    showing.clear();
+    proving.removeIf(made -> made.state() == Future.State.SUCCESS);
+    return report;
+  }
+
+  /** Only later runs need its candidates' proofs, so no wave waits for them, but the end does. */
+  boolean awaitProofs() {
+    proving.forEach(scheduler::join);
+    return true;
   }
 
   /** Blocks until the batch has its verdicts. */
@@ -222,11 +239,16 @@ final class Broker {
       }
     }
     Known first = all.getFirst();
-    // The next wave must find them made, or it would send the records that they settle.
-    ask(
+    List<CompletableFuture<Distances>> made =
+        ask(
             inquiry.setExhaustive(first.exact),
-            route.stretch(0, toAll || first.exact ? 1 : first.probed))
-        .forEach(scheduler::join);
+            route.stretch(0, toAll || first.exact ? 1 : first.probed));
+    if (covers) {
+      // A wave's report counts the centers.
+      made.forEach(scheduler::join);
+    } else {
+      (toAll ? showing : proving).addAll(made);
+    }
     return drawn;
   }
 

@@ -150,6 +150,7 @@ public final class Hub {
       long listable = total(BeginReply::getListable);
       sizer.follow(keeper.asFull(listable).orElse(precedent.get()), listable);
     }
+    sizer.spans(total(BeginReply::getSections));
     brokers =
         IntStream.range(0, banks.size())
             .mapToObj(bank -> new Broker(bank, k, banks, relay, claims, scheduler))
@@ -221,6 +222,7 @@ public final class Hub {
               && (before.equals(standings.cutoff()) || !Reuse.servesAgain(question));
       Optional<Outcome> outcome = over ? certify() : atLimit(wave, reports, !moved);
       if (outcome.isPresent()) {
+        var _ = withAll(bank -> brokers.get(bank).awaitProofs());
         return outcome.get();
       }
       idle = moved ? 0 : idle + 1;

@@ -47,8 +47,11 @@ final class Lots {
     nominees = lotted;
   }
 
-  /** Takes in what a bank has seen of a wave in which so many records left all banks. */
-  void review(Crowding last, int left) {
+  /**
+   * Takes in what a bank has seen of a wave in which so many records left all banks. It allows
+   * {@code haste} times the repeats.
+   */
+  void review(Crowding last, int left, double haste) {
     if (FEW * last.getCenters() > left) {
       floor = Math.min(floor, STRIDE * last.getBound());
     }
@@ -57,6 +60,6 @@ final class Lots {
     double repeats =
         (double) last.getRepeats() / Math.max(1, last.getCenters() - last.getRepeats());
     double least = Math.max(1.0 / FEW / banks, (double) handful / Math.max(handful, nominees));
-    share = grouped ? Math.clamp(share * Math.min(2, REPEATS / repeats), least, 1) : 1;
+    share = grouped ? Math.clamp(share * Math.min(2, haste * REPEATS / repeats), least, 1) : 1;
   }
 }

@@ -43,6 +43,11 @@ final class Sizer {
   /** So many bounds in the level's bin are taken for equal. */
   private static final int WIDE_TIE = 64;
 
+  /** Up to so many machines, a wave costs too little to be worth any more records. */
+  private static final double PATIENT = 48;
+
+  private static final double MOST_HASTE = 8;
+
   private final Question question;
   private final Lots lots;
   private final Level aim;
@@ -55,6 +60,12 @@ final class Sizer {
 
   /** How much higher than those the cut-offs are likely to be. */
   private double rise = 1;
+
+  /**
+   * A full list's smallest waves are this many times as wide, and as careless of repeated groups.
+   * Each step of a wave waits for the slowest of all machines (journal/fewer-waves.md).
+   */
+  private double haste = 1;
 
   /** The waves so far that have had candidates, and how many those were. */
   private int round;
@@ -84,6 +95,11 @@ final class Sizer {
     lots = new Lots(banks, question.getTop() + banks * question.getPerBank());
   }
 
+  /** Takes the number of all banks' machines. */
+  void spans(long sections) {
+    haste = Reuse.servesAgain(question) ? Math.clamp(sections / PATIENT, 1, MOST_HASTE) : 1;
+  }
+
   /** Takes a like window's list for a guide. This one has so many records. */
   void follow(Precedent like, long listable) {
     if (like.list().size() == question.getTop()) {
@@ -101,7 +117,14 @@ final class Sizer {
         Math.max(cutoff, Reuse.servesAgain(question) ? 0 : aim.least(round, standings.scores()));
     int top = question.getTop();
     vacant = round == 0 ? missing : vacant;
-    int least = missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
+    if (haste > 1 && vacant == 0 && question.getPerBank() == 0) {
+      // The last list's records have brought the cut-off near its end.
+      round = Math.max(round, Level.FIRST_FINAL);
+    }
+    double least =
+        Level.isFinal(round) && haste > 1 && !doubted
+            ? haste * top
+            : missing == 0 ? top : Math.clamp(2L * missing, Math.ceilDiv(top, 4), top);
     return lots.guide(wave)
         .setMissing(missing)
         .setWidth((int) Math.max(least, growth() * (double) sent))
@@ -125,7 +148,6 @@ final class Sizer {
       wave.setWidth(
           (int) Math.min(wave.getWidth(), Math.max(question.getTop(), DOUBTED_GROWTH * sent)));
     }
-    double width = wave.getWidth();
     List<DoubleToLongFunction> ready =
         counts.stream().map(report -> Histogram.from(report.getReady())).toList();
     DoubleUnaryOperator all =
@@ -133,6 +155,7 @@ final class Sizer {
     groupsFirst = all.applyAsDouble(Ranking.NO_BOUND) > 0;
     wave.setLevel(level(counts));
     double depth = counts.stream().mapToDouble(WaveReport::getDepth).max().orElseThrow();
+    double width = wave.getWidth();
     double least =
         Doubles.max(
             wave.getLevel(),
@@ -218,6 +241,7 @@ final class Sizer {
         Collections.max(
             Lists.transform(reports, WaveReport::getCrowding),
             Comparator.comparingInt(Crowding::getCenters)),
-        left);
+        left,
+        haste);
   }
 }

@@ -19,6 +19,9 @@ public final class Level {
    */
   private static final double EARLY = 0.6;
 
+  /** The first round that aims at all the places. */
+  public static final int FIRST_FINAL = 2;
+
   /** The last round that trusts the {@link #POWER}, which a list with a gap belies. */
   private static final int LAST_GUARDED = 3;
 
@@ -41,7 +44,7 @@ public final class Level {
 
   /** Whether a wave aims at all the places. */
   public static boolean isFinal(int round) {
-    return round >= 2;
+    return round >= FIRST_FINAL;
   }
 
   /**
@@ -72,7 +75,7 @@ public final class Level {
 
   private double rank(int round) {
     return isFinal(round)
-        ? places + Math.min(places, Math.sqrt(places) * Math.pow(2, round - 2))
+        ? places + Math.min(places, Math.sqrt(places) * Math.pow(2, round - FIRST_FINAL))
         : EARLY * places;
   }
 }
