@@ -5,6 +5,7 @@ import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.rpc.Protocol;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
 import java.time.Duration;
@@ -83,7 +84,7 @@ final class LeaderFinder {
                       .call(address, route.method(), request.get(), CALL_TIMEOUT)
                       .thenApply(reply -> new Answer(route, wait.hear(reply)));
                 },
-                _ -> wait.check());
+                wait::check);
     answeredLast = answer.route();
     return answer.reply();
   }
@@ -131,8 +132,13 @@ final class LeaderFinder {
       throw new Unavailable(said);
     }
 
-    void check() {
+    void check(Unavailable failure) {
       long now = scheduler.nanos();
+      String said = String.valueOf(failure.getMessage());
+      if (Protocol.isMismatch(said)) {
+        trouble = said;
+        troubleHeardAt = now;
+      }
       if (now - coordinatorHeardAt > silence.toNanos() || now - began > limit.toNanos()) {
         throw new Unavailable(reason());
       }
