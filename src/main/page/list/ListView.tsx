@@ -5,13 +5,13 @@ import { store } from '../api/store';
 import { Lookup } from '../record/Lookup';
 import { usePresence } from '../record/presence';
 import { RecordPanel } from '../record/RecordPanel';
+import { StepButtons, StepMessage, useStepKeys } from '../record/Steps';
 import { WorkBar } from '../record/WorkBar';
 import { useConnection } from '../shell/connection';
 import { adjust, link, type Params, useOffset, usePlace } from '../shell/place';
 import { count } from '../ui/format';
-import { useKeys } from '../ui/keys';
 import { Loaded } from '../ui/Loaded';
-import { Bar, Hint, Shortcut } from '../ui/parts';
+import { Bar, Hint } from '../ui/parts';
 import { ScorePlot } from '../ui/plots';
 import { Pager } from '../ui/Table';
 import { Cases } from './Cases';
@@ -106,17 +106,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
   );
   const by = !filter.value && hasCases(filter) && review?.attributes.find((name) => name === params.by);
   const colleaguesOn = usePresence(id);
-  useKeys({ j: () => step(false), k: () => step(true) });
-  const steps = (
-    <>
-      <button type="button" id="step-back" data-repeats onClick={() => step(true)}>
-        Back <Shortcut of="k" />
-      </button>
-      <button type="button" id="step" data-repeats onClick={() => step(false)}>
-        Next <Shortcut of="j" />
-      </button>
-    </>
-  );
+  useStepKeys(step);
   return (
     <>
       <Notices question={question} shown={review?.run} previous={review?.previous} showLatest={showLatest} />
@@ -162,11 +152,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
         </section>
         <div className={id ? 'side open' : 'side'}>
           <Lookup run={run} />
-          {message && (
-            <p className="notice busy" id="step-message" role="status">
-              {message}
-            </p>
-          )}
+          <StepMessage text={message} />
           {id ? (
             <RecordPanel
               key={id}
@@ -187,7 +173,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
               colleagues={colleaguesOn(id)}
               leaving={leaving}
               pastEnd={pastEnd}
-              steps={steps}
+              steps={<StepButtons step={step} />}
               plot={plot}
             />
           ) : (

@@ -1,4 +1,4 @@
-import { useEffect, useRef, useState } from 'react';
+import { type RefObject, useEffect, useRef, useState } from 'react';
 import { flushSync } from 'react-dom';
 import { call } from '../api/client';
 import { me } from '../api/session';
@@ -21,6 +21,54 @@ function order({ change, rank, bankRank, previousRank, previousBankRank = 0 }: R
 /** Her step past the first or last record. Keys that follow it are not meant for that one, also after a reload. */
 const beyond = store<{ run: string; id?: string; backward: boolean } | null>(null, 'beyond');
 
+/** That step, while she stays on its record. Leaving ends it, and a `request` for the next record too. */
+function useEnd(run: string, openId: string | undefined, request?: RefObject<AbortController | null>) {
+  const stepped = beyond.use();
+  const end = stepped?.run === run && stepped.id === openId ? stepped : undefined;
+
+  useEffect(() => {
+    if (stepped && !end) beyond.set(null);
+  });
+
+  useEffect(() => {
+    // A click or a link says where she means to be, which a step under way must not overrule.
+    const stop = () => {
+      request?.current?.abort();
+      beyond.set(null);
+    };
+    const clicked = (event: Event) =>
+      leadsAway(event) && !(event.target as Element).closest('#step, #step-back') && stop();
+    addEventListener('click', clicked, true);
+    addEventListener('popstate', stop);
+    return () => {
+      removeEventListener('click', clicked, true);
+      removeEventListener('popstate', stop);
+      request?.current?.abort();
+    };
+  }, [request]);
+
+  return end;
+}
+
+const wayBack = (openId: string | undefined, backward: boolean) =>
+  openId ? ` Keys judge nothing until you go back with ${shortcutName(backward ? 'j' : 'k')}.` : '';
+
+/**
+ * Steps through the ids that a view shows beside a record. Every such view needs it, even with none: after a step
+ * that did nothing, the next verdict would replace the open record's.
+ */
+export function useStepsAmong(view: string, ids: string[], openId: string | undefined, atEnd: string) {
+  const end = useEnd(view, openId);
+  function step(backward: boolean) {
+    if (openId && end && end.backward !== backward) return beyond.set(null);
+    const place = openId ? ids.indexOf(openId) : -1;
+    const next = openId && place < 0 ? undefined : ids[place + (backward ? -1 : 1)];
+    if (next) adjust({ id: next });
+    else beyond.set({ run: view, id: openId, backward });
+  }
+  return { step, pastEnd: !!end, message: end && atEnd + wayBack(openId, end.backward) };
+}
+
 interface Page {
   run: string;
   filter: Filter;
@@ -42,34 +90,12 @@ export function useSteps(shown: Page, openId: string | undefined) {
   const page = JSON.stringify([filter, offset]);
   // Under "None yet" a record leaves the page when it is judged, and the next step still starts from its place.
   const [last, setLast] = useState<{ page: string; row: Row }>();
-  const stepped = beyond.use();
-  const end = stepped?.run === run && stepped.id === openId ? stepped : undefined;
   const [asking, setAsking] = useState<{ failure?: string }>();
   const request = useRef<AbortController>(null);
+  const end = useEnd(run, openId, request);
   const listed = rows?.find((row) => row.bank === me().bank && row.id === openId);
   if (listed && (listed !== last?.row || page !== last.page)) setLast({ page, row: listed });
   const row = listed ?? (last?.row.id === openId ? last?.row : undefined);
-
-  useEffect(() => {
-    if (stepped && !end) beyond.set(null);
-  });
-
-  useEffect(() => {
-    // A click or a link says where she means to be, which a step under way must not overrule.
-    const stop = () => {
-      request.current?.abort();
-      beyond.set(null);
-    };
-    const clicked = (event: Event) =>
-      leadsAway(event) && !(event.target as Element).closest('#step, #step-back') && stop();
-    addEventListener('click', clicked, true);
-    addEventListener('popstate', stop);
-    return () => {
-      removeEventListener('click', clicked, true);
-      removeEventListener('popstate', stop);
-      request.current?.abort();
-    };
-  }, []);
 
   /** Keeps trying, since later keys are meant for the record that it finds. */
   async function ask(backward: boolean, signal: AbortSignal) {
@@ -113,7 +139,6 @@ export function useSteps(shown: Page, openId: string | undefined) {
     else void stepFar(backward);
   }
 
-  const back = openId ? ` Keys judge nothing until you go back with ${shortcutName(end?.backward ? 'j' : 'k')}.` : '';
-  const ended = end && `No more of your records pass the filters.${back}`;
+  const ended = end && `No more of your records pass the filters.${wayBack(openId, end.backward)}`;
   return { row, step, leaving: !!asking, pastEnd: !!end, message: asking?.failure ?? ended };
 }

@@ -1,3 +1,4 @@
+import type { ComponentProps } from 'react';
 import { useApi } from '../api/queries';
 import { listLink } from '../list/questions';
 import { useConnection } from '../shell/connection';
@@ -5,8 +6,11 @@ import { Loaded } from '../ui/Loaded';
 import { Hint } from '../ui/parts';
 import { RecordPanel } from './RecordPanel';
 
+type Props = Pick<ComponentProps<typeof RecordPanel>, 'id' | 'colleagues' | 'stored' | 'pastEnd' | 'steps'>;
+
 /** A record on the newest list that has it, or else beside the latest list. */
-export function OnItsList({ id, colleagues, stored }: { id: string; colleagues: string[]; stored?: boolean }) {
+export function OnItsList(props: Props) {
+  const { id } = props;
   const { status } = useConnection();
   const query = useApi('GET /v1/listing', { query: { id } }, { every: false, patient: true });
   const where = !query.isPending && (
@@ -29,13 +33,5 @@ export function OnItsList({ id, colleagues, stored }: { id: string; colleagues: 
       )}
     </Loaded>
   );
-  return (
-    <RecordPanel
-      id={id}
-      run={query.data && (query.data.run ?? 'latest')}
-      where={where}
-      colleagues={colleagues}
-      stored={stored}
-    />
-  );
+  return <RecordPanel {...props} run={query.data && (query.data.run ?? 'latest')} where={where} />;
 }

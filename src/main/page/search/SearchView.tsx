@@ -2,12 +2,14 @@ import { download } from '../api/client';
 import { useApi } from '../api/queries';
 import { me } from '../api/session';
 import type { Schemas } from '../api/types';
+import { useStepsAmong } from '../list/steps';
 import { SharingLink } from '../record/Attributes';
 import { Lookup } from '../record/Lookup';
 import { VerdictChip } from '../record/labels';
 import { OnItsList } from '../record/OnItsList';
 import { usePresence } from '../record/presence';
 import { RecordLink, recordRow } from '../record/RecordLink';
+import { StepButtons, StepMessage, useStepKeys } from '../record/Steps';
 import { answered, newest } from '../record/saving';
 import { WorkBar } from '../record/WorkBar';
 import { adjust, type Params, useOffset, usePlace } from '../shell/place';
@@ -42,6 +44,9 @@ export function SearchView() {
   const total = sharing.data?.total;
   const attributes = useApi('GET /v1/schema', {}, { every: 60_000 }).data?.attributes;
   const colleaguesOn = usePresence(id);
+  const ids = rows?.map((row) => row.id) ?? [];
+  const { step, pastEnd, message } = useStepsAmong('search', ids, id, 'This page has no further record.');
+  useStepKeys(step);
   const search = (data: FormData) =>
     adjust({ ...(Object.fromEntries(data) as Params), near: undefined, offset: undefined });
   return (
@@ -109,8 +114,16 @@ export function SearchView() {
         </section>
         <div className={id ? 'side open' : 'side'}>
           <Lookup run="latest" />
+          <StepMessage text={message} />
           {id ? (
-            <OnItsList key={id} id={id} colleagues={colleaguesOn(id)} stored={rows?.some((row) => row.id === id)} />
+            <OnItsList
+              key={id}
+              id={id}
+              colleagues={colleaguesOn(id)}
+              stored={ids.includes(id)}
+              pastEnd={pastEnd}
+              steps={<StepButtons step={step} />}
+            />
           ) : (
             <aside className="card panel overview" aria-label="Record">
               <Hint>Choose a record to see and judge it. Each search is in the access log.</Hint>

@@ -1,10 +1,12 @@
 import { useApi } from '../api/queries';
 import { me } from '../api/session';
+import { useStepsAmong } from '../list/steps';
 import { Lookup } from '../record/Lookup';
 import { VERDICT_OPTIONS, VerdictChip } from '../record/labels';
 import { OnItsList } from '../record/OnItsList';
 import { usePresence } from '../record/presence';
 import { RecordLink, recordRow } from '../record/RecordLink';
+import { StepMessage, useStepKeys } from '../record/Steps';
 import { WorkBar } from '../record/WorkBar';
 import { adjust, useOffset, usePlace } from '../shell/place';
 import { time } from '../ui/format';
@@ -25,6 +27,9 @@ export function VerdictsView() {
     { paged: true },
   );
   const colleaguesOn = usePresence(id);
+  // A verdict moves its row to the top, so a step would lead back to records that she has just judged.
+  const { step, pastEnd, message } = useStepsAmong('verdicts', [], id, 'Here, choose the next record by a click.');
+  useStepKeys(step);
   return (
     <div className="desk">
       <div className="panes">
@@ -60,8 +65,9 @@ export function VerdictsView() {
         </section>
         <div className={id ? 'side open' : 'side'}>
           <Lookup run="latest" />
+          <StepMessage text={message} />
           {id ? (
-            <OnItsList key={id} id={id} colleagues={colleaguesOn(id)} />
+            <OnItsList key={id} id={id} colleagues={colleaguesOn(id)} pastEnd={pastEnd} />
           ) : (
             <aside className="card panel overview" aria-label="Record">
               <Hint>

@@ -1,5 +1,6 @@
 package aloof.web.review;
 
+import static aloof.web.Browser.alt;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -29,6 +30,10 @@ import tools.jackson.databind.JsonNode;
 class SearchPageTest {
   private static final String BANK = "bank-01";
   private static final Instant START = Instant.parse("2026-03-01T00:00:00Z");
+  private static final String HEADER = "id,x,y,at,card,shop\n";
+
+  /** The record with a float32 whose exact value has many digits. */
+  private static final long FINE = 9000;
 
   /** A negative minute is no time. */
   private record Payment(long id, double x, double y, int minute, String card, String shop) {
@@ -61,6 +66,10 @@ class SearchPageTest {
     admin = Http.admin(cluster, BANK);
     Random random = new Random(61);
     load(0, 3000, random);
+    var fine = new Payment(FINE, -1.2345679e-6f, 20, 0, "", "");
+    STORED.put(FINE, fine);
+    Path file = Files.writeString(folder.resolve("fine.csv"), HEADER + fine.line());
+    cluster.run("ingest", "--bank", BANK, "--time-column", "at", file).ok();
     cluster.run("run", "--top", 20).ok();
     load(2500, 3500, random);
     cluster
@@ -85,7 +94,7 @@ class SearchPageTest {
 
   /** On a grid and with few times, so that many tie. */
   private static void load(int from, int to, Random random) throws IOException {
-    StringBuilder csv = new StringBuilder("id,x,y,at,card,shop\n");
+    StringBuilder csv = new StringBuilder(HEADER);
     for (int id = from; id < to; id++) {
       var payment =
           new Payment(
@@ -230,5 +239,62 @@ class SearchPageTest {
             && log.contains("by card, exported"),
         log);
     assertFalse(log.contains("card-a"), log);
+  }
+
+  @Test
+  void aVerdictAfterAStepNeverReplacesTheOneBefore() throws IOException {
+    // No other test judges this card's records.
+    List<String> cards = newest(each -> each.card.equals("card-b"));
+    try (Browser browser = new Browser(folder)) {
+      browser.signIn(admin.issue("bea", "analyst"), "bea");
+      browser.click("nav a", "Search");
+      browser.type("#search-value", "card-b\n");
+      browser.shows("#search-title", cards.size() + " records");
+      browser.press(alt("jfjb"));
+      browser.shows("#saved", "Benign", cards.get(1));
+
+      // Before the first record, and among the verdicts, there is none to step to.
+      browser.press(alt("kkx"));
+      browser.shows("#step-message", "Keys judge nothing");
+      browser.press(alt("jjjx"));
+      browser.shows("#saved", "Bad data", cards.get(2));
+
+      browser.click("nav a", "Verdicts");
+      browser.click("#verdicts td.ids a", cards.get(0));
+      browser.shows("#verdict .byline", "Fraud");
+      browser.press(alt("jb"));
+      browser.shows("#step-message", "Keys judge nothing");
+      browser.press(alt("k"), "Seen", alt("s"));
+      browser.shows("#saved", "Fraud", cards.get(0));
+      browser.checkSound();
+    }
+    assertEquals(List.of("fraud", "fraud"), verdictsOn(cards.get(0)));
+    assertEquals(List.of("benign"), verdictsOn(cards.get(1)));
+  }
+
+  private static List<String> verdictsOn(String id) {
+    return admin
+        .get("/v1/verdicts/record?id=" + id)
+        .ok()
+        .path("history")
+        .valueStream()
+        .map(event -> event.path("verdict").asString())
+        .toList();
+  }
+
+  @Test
+  void anExactValueLeavesRoomForItsShareOnALaptop() throws IOException {
+    try (Browser browser = new Browser(folder)) {
+      browser.resize(1366, 768);
+      browser.signIn(admin.issue("cem", "analyst"), "cem");
+      browser.type("#find-id", FINE + "\n");
+      browser.shows("#record .whole", "exactly");
+      browser.screenshot("exact-value");
+      assertEquals(
+          0L,
+          browser.driver.executeScript(
+              "const table = document.querySelector('#record .scroll');"
+                  + " return table.scrollWidth - table.clientWidth"));
+    }
   }
 }
