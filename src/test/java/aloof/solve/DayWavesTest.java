@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.proto.Wave;
 import aloof.solve.consortium.RunKeeper;
 import aloof.synthetic.BankShares;
 import aloof.synthetic.Generator;
@@ -15,7 +16,11 @@ import aloof.task.ThreadScheduler;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a day's lists cost beside the last ones. */
 class DayWavesTest {
@@ -54,7 +59,26 @@ class DayWavesTest {
   }
 
   @Test
-  void aGuideThatIsFarTooHighChangesNoList() {
+  void aBankGoesOnToItsSecondWaveWhileAnotherStillCountsForItsFirst() {
+    consortium.run(day());
+    days.next(true);
+    List<Entry> truth = consortium.run(day().setMethod(Question.Method.CLASSIC)).list();
+    var second = new CompletableFuture<Boolean>();
+    consortium.listener =
+        (request, reply) -> {
+          Wave wave = request.getAdvance().getWave();
+          if (wave.getRound() > 0 && !wave.getCounting()) {
+            second.complete(true);
+          } else if (reply.getBank().equals(Generator.bankName(2)) && wave.getCounting()) {
+            second.orTimeout(2, TimeUnit.MINUTES).join();
+          }
+        };
+    assertEquals(truth, consortium.run(day()).list());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {100, 0.01})
+  void aGuideThatIsFarOffChangesNoList(double factor) {
     consortium.run(day());
     RunKeeper.Precedent last = consortium.last(day());
     days.next(true);
@@ -62,10 +86,11 @@ class DayWavesTest {
     consortium.remember(
         new RunKeeper.Precedent(
             last.question(),
-            Lists.transform(last.list(), one -> new Entry(one.bank(), one.id(), 100 * one.score())),
+            Lists.transform(
+                last.list(), one -> new Entry(one.bank(), one.id(), factor * one.score())),
             last.records(),
             last.recordsInWindow(),
-            Maps.transformValues(last.ownCutoffs(), cutoff -> 100 * cutoff)));
+            Maps.transformValues(last.ownCutoffs(), cutoff -> factor * cutoff)));
     assertEquals(truth, consortium.run(day()).list());
   }
 }

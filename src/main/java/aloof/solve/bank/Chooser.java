@@ -41,6 +41,11 @@ final class Chooser {
    */
   private static final double OF_USUAL = 0.45;
 
+  /**
+   * With the second it has at most this share. One day's count is often a fifth over the last's.
+   */
+  private static final double OVER_USUAL = 1.3;
+
   /** A later wave has at most this many times the bank's records so far. */
   private static final int GROWTH = 4;
 
@@ -197,7 +202,7 @@ final class Chooser {
   private double later(Wave wave) {
     double left = Math.max(contenders.left.size(), FIRST * perBank);
     return wave.getUsualOwnCutoff() > 0
-        ? Math.clamp(gate.usual(wave) - left, left / 2, GROWTH * left)
+        ? Math.clamp(OVER_USUAL * gate.usual(wave) - left, left / 2, GROWTH * left)
         : GROWTH * left;
   }
 

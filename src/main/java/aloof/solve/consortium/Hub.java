@@ -58,8 +58,9 @@ import java.util.stream.IntStream;
  * Sartori, IEEE TKDE 25(7), 2013), with the banks in charge. The hub relays their batches, merges
  * the answers and keeps the shared cut-off, but chooses no record and predicts nothing.
  *
- * <p>A wave begins when every bank has ended the one before, and the run ends only when every bank
- * has certified the list. It stores nothing: a successor gets the scores back from the banks.
+ * <p>A wave begins when every bank has ended the one before, but for the {@link UsualWaves}. The
+ * run ends only when every bank has certified the list. It stores nothing: a successor gets the
+ * scores back from the banks.
  */
 public final class Hub {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
@@ -243,15 +244,14 @@ public final class Hub {
   /** The banks first count the records that they have ready, and then send the highest of all. */
   private List<WaveReport> wave(Wave.Builder wave) {
     if (sizer.isUsual()) {
-      // Each bank knows its part of this wave, so none waits for the slowest to count.
       keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
-      IntFunction<WaveReport> count = task(wave.clone().setCounting(true), _ -> 0);
-      IntFunction<WaveReport> release = task(wave, _ -> 0);
-      return withAll(
-          bank -> {
-            var _ = count.apply(bank);
-            return release.apply(bank);
-          });
+      var both = new UsualWaves(wave, question.getPerBank() > 0, this::task);
+      List<WaveReport> reports = withAll(bank -> both.drive(brokers.get(bank)));
+      if (both.areOver()) {
+        sizer.passUsual();
+        progress.setRound(progress.getRound() + 1);
+      }
+      return reports;
     }
     keeper.clock().enter(Phase.BOUNDS);
     List<WaveReport> counts = send(wave.clone().setCounting(true), _ -> 0);

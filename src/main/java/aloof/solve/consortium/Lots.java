@@ -47,12 +47,16 @@ final class Lots {
     nominees = lotted;
   }
 
+  static boolean isCrowded(Crowding seen, long left) {
+    return (long) FEW * seen.getCenters() > left;
+  }
+
   /**
    * Takes in what a bank has seen of a wave in which so many records left all banks. It allows
    * {@code haste} times the repeats.
    */
   void review(Crowding last, int left, double haste) {
-    if (FEW * last.getCenters() > left) {
+    if (isCrowded(last, left)) {
       floor = Math.min(floor, STRIDE * last.getBound());
     }
     // Lone records may fill a wave between two that groups fill.

@@ -48,6 +48,9 @@ final class Sizer {
 
   private static final double MOST_HASTE = 8;
 
+  /** The round after a first wave that a like day has guided, which does the work of two. */
+  static final int AFTER_USUAL = 2;
+
   private final Question question;
   private final Lots lots;
   private final Level aim;
@@ -206,6 +209,12 @@ final class Sizer {
     return round == 0 && usual.isPresent();
   }
 
+  /** For when the next review is of the second of the {@link UsualWaves}. */
+  void passUsual() {
+    round = AFTER_USUAL;
+    usual = Optional.empty();
+  }
+
   /** Whether a bank forecasts. */
   boolean isDoubted() {
     return doubted;
@@ -233,7 +242,7 @@ final class Sizer {
     sent += left;
     // Waves of groups say little about the level, so they don't lower it.
     boolean ofGroups = groupsFirst && left > 0 && Level.isFinal(round);
-    round += round == 0 ? (left == 0 ? 0 : usual.isPresent() ? 2 : 1) : ofGroups ? 0 : 1;
+    round += round == 0 ? (left == 0 ? 0 : usual.isPresent() ? AFTER_USUAL : 1) : ofGroups ? 0 : 1;
     usual = usual.filter(_ -> left > 0 && sent == left);
     level = level(reports);
     // The bank that ended the wave last has seen all its centers.

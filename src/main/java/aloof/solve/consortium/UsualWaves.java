@@ -1,0 +1,59 @@
+package aloof.solve.consortium;
+
+import aloof.proto.Wave;
+import aloof.proto.WaveReport;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The two waves that a like day guides. Each bank knows its part of both, which together are about
+ * what it sent then, so it goes at its own pace. Once any bank meets something unusual, the others
+ * stop after their first, and the {@link Sizer} takes over. Safe for a thread for each bank.
+ */
+final class UsualWaves {
+  /** Numbers an order. The result has a bank carry it out. */
+  interface Orders {
+    IntFunction<WaveReport> of(Wave.Builder order, IntUnaryOperator most);
+  }
+
+  private final IntFunction<WaveReport> firstCount;
+  private final IntFunction<WaveReport> first;
+  private final IntFunction<WaveReport> secondCount;
+  private final IntFunction<WaveReport> second;
+  private final AtomicLong left = new AtomicLong();
+  private final AtomicBoolean unusual;
+
+  /** Without {@code ownLists}, only the hub can size a second wave. */
+  UsualWaves(Wave.Builder wave, boolean ownLists, Orders orders) {
+    Wave.Builder later = wave.clone().setRound(Sizer.AFTER_USUAL).setGrouped(false);
+    firstCount = orders.of(wave.clone().setCounting(true), _ -> 0);
+    first = orders.of(wave, _ -> 0);
+    secondCount = orders.of(later.clone().setCounting(true), _ -> 0);
+    second = orders.of(later, _ -> Integer.MAX_VALUE);
+    unusual = new AtomicBoolean(!ownLists);
+  }
+
+  /** Returns the bank's last report. */
+  WaveReport drive(Broker broker) {
+    var _ = firstCount.apply(broker.bank);
+    WaveReport report = first.apply(broker.bank);
+    long all = left.addAndGet(broker.candidates());
+    if (goesOn(report.hasWithheld() || Lots.isCrowded(report.getCrowding(), all))
+        && goesOn(secondCount.apply(broker.bank).getDoubts())) {
+      return second.apply(broker.bank);
+    }
+    return report;
+  }
+
+  private boolean goesOn(boolean surprised) {
+    unusual.compareAndSet(false, surprised);
+    return !unusual.get();
+  }
+
+  /** Whether every bank has had both, and records have left. */
+  boolean areOver() {
+    return !unusual.get() && left.get() > 0;
+  }
+}
