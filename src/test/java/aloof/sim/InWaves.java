@@ -66,7 +66,7 @@ public final class InWaves {
       bug(
           "a failover that renews the credit",
           new Edit("solve/bank/BankWaves.java", "!order.getReleased() && !gate.isOwed()", "true"),
-          new Edit("solve/consortium/Hub.java", "|| total(BeginReply::getLogged) > 0", ""));
+          new Edit("solve/consortium/Hub.java", "|| banks.total(BeginReply::getLogged) > 0", ""));
 
   private InWaves() {}
 

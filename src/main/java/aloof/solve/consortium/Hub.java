@@ -5,43 +5,28 @@ import aloof.model.Neighborhood;
 import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Unavailable;
-import aloof.proto.Advance;
-import aloof.proto.AdvanceReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Begin;
 import aloof.proto.BeginReply;
 import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.EntryMessage;
-import aloof.proto.Identify;
 import aloof.proto.Invariant;
 import aloof.proto.OwnScores;
 import aloof.proto.Phase;
 import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.proto.Vouch;
-import aloof.proto.Vouchers;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
 import aloof.solve.consortium.RunKeeper.Precedent;
 import aloof.solve.proof.Reuse;
-import aloof.solve.proof.WitnessCounts;
 import aloof.solve.protocol.BrokenInvariant;
-import aloof.solve.protocol.Codec;
-import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
-import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -50,8 +35,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The coordinator's side of a run in waves: the distributed solving set (Angiulli, Basta, Lodi and
@@ -64,7 +47,6 @@ import java.util.stream.IntStream;
  */
 public final class Hub {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
-  private static final Duration POLL = Duration.ofMillis(200);
 
   /** When 2% of a list of 1,000 change, its cut-off moves by about six places. This allows 20. */
   private static final int ENTRIES_A_PLACE = 50;
@@ -83,8 +65,7 @@ public final class Hub {
   private final Optional<Precedent> precedent;
   private final Thrift thrift;
   private final Progress.Builder progress = Progress.newBuilder();
-  private List<BeginReply> banks = List.of();
-  private List<Broker> brokers = List.of();
+  private final Participants banks;
 
   /** The number of the last {@link Wave}. */
   private int orders;
@@ -105,6 +86,7 @@ public final class Hub {
     this.earlier = earlier;
     this.scheduler = new RunScheduler(scheduler);
     calls = new Calls(question, sites, keeper.clock(), this.scheduler);
+    banks = new Participants(question, calls, keeper, this::report, this.scheduler);
     standings = new Standings(question.getTop(), calls.names, this::identify);
 
     earlierCopies = keeper.copies();
@@ -140,90 +122,52 @@ public final class Hub {
   /** Nothing leaves before every bank has answered, since any may show that the run is hopeless. */
   private void open() {
     keeper.clock().enter(Phase.INDEXES);
-    banks = withAll(bank -> begin(bank, Begin.newBuilder()));
+    banks.open();
     int k = question.getNeighbors();
-    progress.setRecords(total(BeginReply::getRecords));
+    progress.setRecords(banks.total(BeginReply::getRecords));
     Score.requireNeighbors(progress.getRecords(), k);
-    Neighborhood.of(question).require(total(BeginReply::getNeighborhood), k);
-    Relay relay = new Relay(calls, Codec.batchLimit(banks.getFirst().getFeatures(), k), scheduler);
-    Claims claims = new Claims(question, scheduler);
+    Neighborhood.of(question).require(banks.total(BeginReply::getNeighborhood), k);
+
     if (precedent.isPresent() && !thrift.repeats() && !Reuse.servesAgain(question)) {
-      long listable = total(BeginReply::getListable);
+      long listable = banks.total(BeginReply::getListable);
       sizer.follow(keeper.asFull(listable).orElse(precedent.get()), listable);
     }
-    sizer.spans(total(BeginReply::getSections));
-    brokers =
-        IntStream.range(0, banks.size())
-            .mapToObj(bank -> new Broker(bank, k, banks, relay, claims, scheduler))
-            .toList();
+    sizer.spans(banks.total(BeginReply::getSections));
+
     keeper.save(progress.getRound());
-    if (banks.stream().anyMatch(BeginReply::getUnchecked)) {
-      proofs = checkProofs();
+    if (banks.isUnchecked()) {
+      proofs = banks.checkProofs();
     }
-  }
-
-  private BeginReply begin(int bank, Begin.Builder begin) {
-    begin.setLogged(Math.toIntExact(keeper.logged(calls.names.get(bank))));
-    return calls.ask(bank, BankRequest.newBuilder().setBegin(begin)).getBegin();
-  }
-
-  private long total(ToLongFunction<BeginReply> count) {
-    return banks.stream().mapToLong(count).sum();
-  }
-
-  /**
-   * Adds up the banks' live witnesses, page by page, and tells each which of its proofs hold.
-   * Returns their number.
-   */
-  private long checkProofs() {
-    long holding = 0;
-    long next = 0;
-    do {
-      var vouch = Vouch.newBuilder().setAfter(next).build();
-      List<Vouchers> byBank =
-          withAll(bank -> calls.ask(bank, BankRequest.newBuilder().setVouch(vouch)).getVouchers());
-      Vouchers all = WitnessCounts.sum(byBank, question.getNeighbors());
-      next = all.getMore() ? WitnessCounts.last(all) : 0;
-      var proven = new WitnessCounts.Proven(all, question.getNeighbors());
-      holding += proven.confirm(all).getHandlesCount();
-      var _ =
-          withAll(
-              bank ->
-                  calls.ask(
-                      bank,
-                      BankRequest.newBuilder()
-                          .setConfirm(proven.confirm(byBank.get(bank)).setLast(!all.getMore()))));
-    } while (next != 0);
-
-    return holding;
   }
 
   private Outcome climb() {
     OptionalDouble recall = precedent.map(this::recallFloor).orElse(OptionalDouble.empty());
     // What has left before a failover gets its verdicts first, so that it lets out nothing more.
-    if (recall.isPresent() || total(BeginReply::getLogged) > 0) {
+    if (recall.isPresent() || banks.total(BeginReply::getLogged) > 0) {
       keeper.clock().enter(Phase.LAST_CANDIDATES);
       Wave.Builder first = order().setReleased(true);
       recall.ifPresent(first::setRecall);
       var _ =
-          take(send(first, _ -> 0), recall.isPresent() ? 0 : (int) total(BeginReply::getLogged));
+          take(
+              send(first, _ -> 0),
+              recall.isPresent() ? 0 : (int) banks.total(BeginReply::getLogged));
     }
     for (int idle = 0; ; ) {
       EntryMessage before = standings.cutoff();
-      long served = count(Broker::batches);
-      long candidates = count(Broker::candidates);
+      long served = banks.count(Broker::batches);
+      long candidates = banks.count(Broker::candidates);
       Wave.Builder wave = order();
       List<WaveReport> reports = isLadder() ? wave(wave) : round(wave);
       boolean moved =
-          take(reports, (int) (count(Broker::candidates) - candidates))
-              || count(Broker::batches) > served;
+          take(reports, (int) (banks.count(Broker::candidates) - candidates))
+              || banks.count(Broker::batches) > served;
       // The records that the last scores have pushed off the list are yet to get their proofs.
       boolean over =
           reports.stream().noneMatch(WaveReport::getOpen)
               && (before.equals(standings.cutoff()) || !Reuse.servesAgain(question));
       Optional<Outcome> outcome = over ? certify() : atLimit(wave, reports, !moved);
       if (outcome.isPresent()) {
-        var _ = withAll(bank -> brokers.get(bank).awaitProofs());
+        var _ = banks.withAll(bank -> banks.broker(bank).awaitProofs());
         return outcome.get();
       }
       idle = moved ? 0 : idle + 1;
@@ -246,7 +190,7 @@ public final class Hub {
     if (sizer.isUsual()) {
       keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
       var both = new UsualWaves(wave, question.getPerBank() > 0, this::task);
-      List<WaveReport> reports = withAll(bank -> both.drive(brokers.get(bank)));
+      List<WaveReport> reports = banks.withAll(bank -> both.drive(banks.broker(bank)));
       if (both.areOver()) {
         sizer.passUsual();
         progress.setRound(progress.getRound() + 1);
@@ -272,29 +216,25 @@ public final class Hub {
   /** A wave of an audit or of the classic method. */
   private List<WaveReport> round(Wave.Builder wave) {
     keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
-    wave.setWidth(Rounds.size(question, wave.getMissing(), count(Broker::candidates)));
+    wave.setWidth(Rounds.size(question, wave.getMissing(), banks.count(Broker::candidates)));
     int[] shares = Rounds.divide(question, wave, send(wave.clone().setCounting(true), _ -> 0));
     return send(wave, bank -> shares[bank]);
   }
 
   private int senders() {
-    return sizer.isDoubted() ? (int) count(broker -> Math.min(1, broker.candidates())) : 0;
+    return sizer.isDoubted() ? (int) banks.count(broker -> Math.min(1, broker.candidates())) : 0;
   }
 
   /** Ends the run if a bank's limit keeps it from going on, and nothing else is left to try. */
   private Optional<Outcome> atLimit(Wave.Builder wave, List<WaveReport> reports, boolean stuck) {
     if (stuck && wave.getYields() && reports.stream().anyMatch(WaveReport::hasWithheld)) {
       keeper.clock().enter(Phase.TURN);
-      await(earlier.ended);
+      banks.await(earlier.ended);
       return Optional.empty();
     }
     return thrift
         .review(reports, stuck, goesOn())
         .map(limit -> new Outcome.OutOfReach(limit + howFar(reports)));
-  }
-
-  private long count(ToLongFunction<Broker> count) {
-    return brokers.stream().mapToLong(count).sum();
   }
 
   /** A little under a like list's last score. Its candidates bring the cut-off near its end. */
@@ -310,56 +250,20 @@ public final class Hub {
 
   /** Returns once every bank has done what the order says. */
   private List<WaveReport> send(Wave.Builder order, IntUnaryOperator most) {
-    return withAll(task(order, most));
+    return banks.withAll(task(order, most));
   }
 
   private IntFunction<WaveReport> task(Wave.Builder order, IntUnaryOperator most) {
     Wave wave = order.setNumber(++orders).build();
     EntryMessage cutoff = standings.cutoff();
-    double neighbors = (double) total(BeginReply::getNeighborhood);
-    double listable = (double) Math.max(1, total(BeginReply::getListable));
-    long sections = total(BeginReply::getSections);
     return bank ->
-        drive(
-            brokers.get(bank),
+        banks.drive(
+            bank,
             wave.toBuilder()
                 .setMost(most.applyAsInt(bank))
                 .setLeast(thrift.least(calls.names.get(bank)))
-                .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank)))
-                .setShare((double) banks.get(bank).getNeighborhood() / neighbors)
-                .setListableShare((double) banks.get(bank).getListable() / listable)
-                .setForeignSections((int) sections - banks.get(bank).getSections()),
+                .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank))),
             cutoff);
-  }
-
-  /** Serves one bank's batches until it has ended the wave. */
-  private WaveReport drive(Broker broker, Wave.Builder wave, EntryMessage cutoff) {
-    return broker.during(() -> serve(broker, wave, cutoff));
-  }
-
-  private WaveReport serve(Broker broker, Wave.Builder wave, EntryMessage cutoff) {
-    Advance.Builder advance = Advance.newBuilder();
-    while (true) {
-      AdvanceReply reply =
-          calls.ask(broker.bank, told(cutoff).setAdvance(advance.setWave(wave))).getAdvance();
-      if (reply.hasReport()) {
-        return reply.getReport();
-      }
-      if (reply.hasBatch()) {
-
-        wave.setReleased(true);
-        advance = broker.serve(reply.getBatch());
-      } else if (question.getMethod() == Question.Method.CLASSIC) {
-        throw new Unavailable("A gateway has taken over, and needs all candidates again.");
-      } else {
-        var _ = begin(broker.bank, broker.recap());
-        advance = Advance.newBuilder();
-      }
-    }
-  }
-
-  private static BankRequest.Builder told(EntryMessage cutoff) {
-    return BankRequest.newBuilder().setCutoff(cutoff);
   }
 
   /**
@@ -387,7 +291,7 @@ public final class Hub {
       standings.breakTies();
     }
     tally(Lists.transform(reports, WaveReport::getRungsList));
-    progress.setCopies(earlierCopies + count(Broker::copies));
+    progress.setCopies(earlierCopies + banks.count(Broker::copies));
     if (left > 0 || !fresh.isEmpty()) {
       progress.setRound(progress.getRound() + 1);
       report(List.of());
@@ -400,13 +304,13 @@ public final class Hub {
                 Locale.ROOT,
                 "coordinator: round %d, %d candidates, %d scored, %d copies, cut-off %.5g",
                 progress.getRound(),
-                count(Broker::candidates),
-                count(Broker::scored),
-                count(Broker::copies),
+                banks.count(Broker::candidates),
+                banks.count(Broker::scored),
+                banks.count(Broker::copies),
                 standings.score()));
     boolean unchecked = reports.stream().anyMatch(WaveReport::getUnchecked);
     if (unchecked) {
-      var _ = checkProofs();
+      var _ = banks.checkProofs();
     }
     return unchecked || !fresh.isEmpty() || !before.equals(standings.cutoff());
   }
@@ -415,7 +319,7 @@ public final class Hub {
   private boolean goesOn() {
     return Reuse.goesOn(question)
         && !thrift.repeats()
-        && count(Broker::candidates) > question.getTop();
+        && banks.count(Broker::candidates) > question.getTop();
   }
 
   /** For a run that ends at a limit. */
@@ -424,32 +328,14 @@ public final class Hub {
         ? String.format(
             Locale.ROOT,
             " The next run goes on from here: this one has judged %,d records, and had %,d proofs from earlier ones. At least %,d records are still open.",
-            count(Broker::candidates),
+            banks.count(Broker::candidates),
             proofs,
             reports.stream().mapToLong(WaveReport::getWaiting).sum())
         : "";
   }
 
-  /** A bank hears of the cut-off with the request for the ids that tie it. */
   private List<RecordId> identify(List<Standings.Scored> scored) {
-    ListMultimap<Integer, Standings.Scored> byBank =
-        Multimaps.index(scored, Standings.Scored::bank);
-    EntryMessage cutoff = EntryMessage.newBuilder().setScore(standings.score()).build();
-    List<Iterator<ByteString>> ids =
-        withAll(
-            bank -> {
-              var tokens =
-                  Identify.newBuilder()
-                      .addAllTokens(Lists.transform(byBank.get(bank), Standings.Scored::token));
-              return tokens.getTokensCount() == 0
-                  ? Collections.emptyIterator()
-                  : calls
-                      .ask(bank, told(cutoff).setIdentify(tokens))
-                      .getIdentify()
-                      .getIdsList()
-                      .iterator();
-            });
-    return scored.stream().map(one -> new RecordId(ids.get(one.bank()).next())).toList();
+    return banks.identify(scored, standings.score());
   }
 
   /** Empty if a bank has open records after all, as after a failover. */
@@ -459,7 +345,8 @@ public final class Hub {
     Certify certify =
         Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();
     List<CertifyReply> replies =
-        withAll(bank -> calls.ask(bank, BankRequest.newBuilder().setCertify(certify)).getCertify());
+        banks.withAll(
+            bank -> calls.ask(bank, BankRequest.newBuilder().setCertify(certify)).getCertify());
     if (!replies.stream().allMatch(CertifyReply::hasCertificate)) {
       return Optional.empty();
     }
@@ -472,27 +359,6 @@ public final class Hub {
     Tallies all = new Tallies();
     byBank.forEach(all::addAll);
     progress.clearRungs().addAllRungs(all.list());
-  }
-
-  /** Does a task for each bank, side by side. The first failure ends the wait. */
-  private <T> List<T> withAll(IntFunction<T> task) {
-    List<CompletableFuture<T>> tasks =
-        IntStream.range(0, calls.names.size())
-            .mapToObj(bank -> scheduler.fork("serve a bank", () -> task.apply(bank)))
-            .toList();
-    CompletableFuture<Void> all = Nodes.allOrFirstFailure(tasks);
-    await(all);
-    scheduler.join(all);
-    return tasks.stream().map(scheduler::join).toList();
-  }
-
-  private void await(CompletableFuture<?> end) {
-    do {
-      report(calls.awaited());
-      if (keeper.stopped()) {
-        throw new Unavailable("The run has stopped.");
-      }
-    } while (!scheduler.await(end, POLL));
   }
 
   private void report(List<String> awaited) {
