@@ -61,7 +61,7 @@ What stands in the way, in the order of its cost:
   The slowest banks also [searched exactly for nearly their whole wave](sizing-the-waves.md#exact-searches-at-home), which may be what made a node lag. That rule has changed since, and is untimed.
 - **Too many records leave.** The shared cut-off was within 0.5% of its end after the first wave. The second sent 105,632 more, for the banks' own lists, and 1,202 of those needed a score. It took half of the night.
 - **Even without waiting, nodes do too much.** The median one used 21 CPU seconds. For the day's lists the mean one spent 7.6 on exact searches, 2.4 on probes and 1.6 on its own bounds.
-- **Memory grows, and then all page.** The median node's own memory was 1.4 GB on night 3, and 1.8 on nights 5 and 6. It then had 82,000 and 45,000 major faults. On night 5, twelve nodes' profiles gave a fifth of their CPU to fetching pages. We don't know what holds that memory.
+- **Memory grows, and then all page.** The median node's own memory was 1.4 GB on night 3, and 1.8 on nights 5 and 6. It then had 82,000 and 45,000 major faults. On night 5, twelve nodes' profiles gave a fifth of their CPU to fetching pages. [The causes of this and of the help's paging](what-a-node-holds.md) were found later.
 - **A falling cut-off takes 16 waves,** most of them half as large again as the one before. The cut-off was within 1% of its end at 46,508 records, and 60,000 more left.
 - **The coordinator is no longer the limit.** It used 20 CPU seconds.
 

@@ -44,7 +44,7 @@ public final class IndexStore {
 
   /**
    * The share of the memory that a run's indexes can have, beside the heap and the rows that it
-   * reads. In 4 GiB, 43% stayed in memory and 45% did not: journal/what-a-node-holds.md.
+   * reads. In 4 GiB, paging rose steeply from here on: journal/what-a-node-holds.md.
    */
   private static final double SEARCHED_SHARE = 0.44;
 
