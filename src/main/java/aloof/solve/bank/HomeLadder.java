@@ -253,19 +253,35 @@ final class HomeLadder {
       return;
     }
     if (step == EXACT) {
-      // A proof needs nearly the right neighbors. Without one, only a record that lacks a bound
-      // does.
-      int deep = DEEPENING * cells();
-      boolean probes = lasting && view.records() / ring.size() > (long) ROWS_A_DEEP_CELL * deep;
-      if (probes) {
-        view.timed("a deep probe", records.size(), () -> probe(records, ring.size(), deep));
-      }
-      search(records.stream().filter(one -> (lasting && !probes) || one.home.length < k).toList());
+      boolean deep = lasting && deepen(records);
+      // Otherwise a proof needs the search. Without one, only a record that lacks a bound does.
+      search(
+          records.stream()
+              .filter(one -> !one.searched && ((lasting && !deep) || one.home.length < k))
+              .toList());
     } else {
       int sections = step == MANY_SECTIONS ? MANY : ring.size();
       view.timed("a probe of " + sections, records.size(), () -> probe(records, sections, cells()));
     }
     records.forEach(one -> one.step = step + 1);
+  }
+
+  /**
+   * Probes deeply where that may stand in for the exact search, and says whether it does. The first
+   * few get both. A probe's bound includes the index's rounding, which is coarse in heavy tails.
+   */
+  private boolean deepen(List<Contender> records) {
+    int cells = DEEPENING * cells();
+    if (view.records() / ring.size() <= (long) ROWS_A_DEEP_CELL * cells || !areProbesTight()) {
+      return false;
+    }
+    view.timed("a deep probe", records.size(), () -> probe(records, ring.size(), cells));
+    search(records.subList(0, Math.clamp(LEAST_BEAM - kept.size(), 0, records.size())));
+    return areProbesTight();
+  }
+
+  private boolean areProbesTight() {
+    return kept.size() < LEAST_BEAM || Quantiles.percentiles().index(10).compute(kept) >= LOOSE;
   }
 
   /** Each probe stands alone, so no record counts twice whichever sections came before. */
