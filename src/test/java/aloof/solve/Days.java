@@ -106,7 +106,7 @@ final class Days {
     float[] values = part.values();
     long[] times = part.times();
     int[] homes = new SplittableRandom(span.from()).ints(times.length, 0, nodes).toArray();
-    int width = Generator.FEATURES;
+    int width = generator.schema().size();
     return IntStream.range(0, nodes)
         .mapToObj(
             node -> {

@@ -69,9 +69,9 @@ public final class SolverProfile {
     int slowBy = Integer.getInteger("slow", 1);
     MemoryConsortium consortium =
         slowBy > 1
-            ? new MemoryConsortium(Generator.SCHEMA, sizes, slow, slow)
+            ? new MemoryConsortium(generator.schema(), sizes, slow, slow)
             : new MemoryConsortium(
-                Generator.SCHEMA,
+                generator.schema(),
                 sizes,
                 Boolean.getBoolean("cpu")
                     ? new CpuClock()
@@ -98,7 +98,7 @@ public final class SolverProfile {
       var question =
           Question.newBuilder()
               .setTop(Integer.getInteger("top", 1000))
-              .setNeighbors(50)
+              .setNeighbors(Integer.getInteger("neighbors", 50))
               .setAside(step.equals("check"))
               .setCold(List.of("ladder", "classic", "check").contains(step));
       if (step.endsWith("day")) {

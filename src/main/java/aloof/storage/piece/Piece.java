@@ -376,6 +376,11 @@ public final class Piece implements Rows {
     return attributes.read(Objects.checkIndex(row, count()));
   }
 
+  /** Starts to fetch what {@link #having} reads. */
+  public void expectAttributes() {
+    attributes.expect();
+  }
+
   /** The rows that are not erased, and whose attribute at this place has one of the values. */
   public BitSet having(int place, List<byte[]> values) {
     return attributes.having(place, values, erased());

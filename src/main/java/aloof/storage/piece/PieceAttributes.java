@@ -91,11 +91,16 @@ final class PieceAttributes {
     scan(erased, true, (_, _, _, _) -> {});
   }
 
+  void expect() {
+    if (present()) {
+      file.expect(endsAt, (long) entriesAt - endsAt + entryBytes);
+    }
+  }
+
   /** The rows, dead or not, whose attribute at this place has one of the values. */
   BitSet having(int place, List<byte[]> values, BitSet erased) {
     BitSet found = new BitSet();
     if (present()) {
-      file.expect(endsAt, (long) entriesAt - endsAt + entryBytes);
       scan(
           erased,
           false,

@@ -24,6 +24,8 @@ import aloof.task.Scheduler;
 import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ public record RecordScanner(
     NodeHoldings holdings, IndexStore indexes, Night night, Scheduler scheduler) {
   /** While a night computes, a search rests so many times as long as it works. */
   private static final int REST = 3;
+
+  /** The disk fetches so many pieces' attributes while one is searched. */
+  private static final int PIECES_AHEAD = 8;
 
   /** Reading more ids one by one would be no quicker than a scan. */
   private static final int MOST_SEARCHED = 20_000;
@@ -54,8 +59,7 @@ public record RecordScanner(
   private RecordHits search(RecordSearch search, List<Stored> pieces) {
     Hits hits = new Hits(search.getLimit());
     if (search.hasSharing()) {
-      // The newest first, so that few ids of a busy merchant are read.
-      yielding(pieces.reversed(), piece -> match(search.getSharing(), piece, hits));
+      match(search.getSharing(), pieces, hits);
     } else {
       Schema schema = Schema.from(search.getNearest().getSchema());
       List<LiveRows> rows = new SchemaFit(schema).view(pieces);
@@ -117,21 +121,51 @@ public record RecordScanner(
     }
   }
 
-  private static void match(RecordSearch.Sharing wanted, Stored stored, Hits hits) {
-    int place = stored.columns().getAttributesList().indexOf(wanted.getAttribute());
-    BitSet inWindow =
-        wanted.hasWindow()
-            ? TimeWindows.rows(wanted.getWindow(), stored.piece())
-            : stored.piece().present();
-    if (place < 0 || inWindow.isEmpty()) {
-      return;
+  private void match(RecordSearch.Sharing wanted, List<Stored> pieces, Hits hits) {
+    // The newest first, so that few times and ids of a busy merchant are read.
+    List<Stored> due =
+        pieces.stream()
+            .filter(stored -> place(wanted, stored) >= 0 && !inWindow(wanted, stored).isEmpty())
+            .sorted(Comparator.comparingLong((Stored stored) -> stored.piece().latest()).reversed())
+            .toList();
+    Iterator<Stored> ahead = due.iterator();
+    Runnable fetch =
+        () -> {
+          if (ahead.hasNext()) {
+            ahead.next().piece().expectAttributes();
+          }
+        };
+    for (int i = 0; i < PIECES_AHEAD; i++) {
+      fetch.run();
     }
+    yielding(
+        due,
+        stored -> {
+          fetch.run();
+          match(wanted, stored, hits);
+        });
+  }
+
+  private static int place(RecordSearch.Sharing wanted, Stored stored) {
+    return stored.columns().getAttributesList().indexOf(wanted.getAttribute());
+  }
+
+  private static BitSet inWindow(RecordSearch.Sharing wanted, Stored stored) {
+    return wanted.hasWindow()
+        ? TimeWindows.rows(wanted.getWindow(), stored.piece())
+        : stored.piece().present();
+  }
+
+  private static void match(RecordSearch.Sharing wanted, Stored stored, Hits hits) {
     List<byte[]> values =
         wanted.getValuesList().stream().map(value -> value.getBytes(UTF_8)).toList();
-    BitSet rows = stored.piece().having(place, values);
-    rows.and(inWindow);
+    BitSet rows = stored.piece().having(place(wanted, stored), values);
+    rows.and(inWindow(wanted, stored));
     rows.andNot(stored.live().dead());
     hits.count(rows.cardinality());
+    if (-(double) stored.piece().latest() > hits.worst()) {
+      return;
+    }
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       long time = stored.piece().time(row);
       double key = time == Rows.NO_TIME ? Double.POSITIVE_INFINITY : -time;
