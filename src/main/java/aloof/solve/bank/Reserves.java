@@ -5,6 +5,7 @@ import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.bank.Shards.Shard;
 import aloof.solve.protocol.Silence;
+import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,6 +38,9 @@ final class Reserves implements Shards.Relief {
   /** For a smaller lag, opening the indexes costs the helpers more than their searches save. */
   private static final double WORTH_HELPING = 1.6;
 
+  /** A stored index opens in 3 to 4 s where building it would take 16. */
+  private static final int OPENINGS_A_BUILD = 4;
+
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(2);
 
@@ -64,7 +68,9 @@ final class Reserves implements Shards.Relief {
   private final Map<Integer, Integer> returns = new HashMap<>();
   private final Set<Integer> admitted = new HashSet<>();
   private long lookedAt;
-  private boolean opened;
+
+  /** By section: the microseconds that it has added to this run's exact searches. */
+  private final Map<Integer, Double> delays = new HashMap<>();
 
   Reserves(BankView view, Laggards laggards, Silence silence) {
     this.view = view;
@@ -73,12 +79,19 @@ final class Reserves implements Shards.Relief {
     lookedAt = view.scheduler().nanos() - BETWEEN_LOOKS.toNanos();
   }
 
+  /** Takes the microseconds that each section needed for an exact search. */
+  synchronized void noteExact(Map<Integer, Long> micros) {
+    double median = micros.isEmpty() ? 0 : Quantiles.median().compute(micros.values());
+    micros.forEach((section, time) -> delays.merge(section, time - median, Double::sum));
+  }
+
   /**
-   * Says that all sections have answered once. Until then every bank waits for each node's own
-   * index, so none opens another for a node that only lags.
+   * Opening their indexes holds the helpers up, and with them all banks. So they are asked only
+   * once a laggard has cost this run as much, which at worst doubles the better choice's cost.
    */
-  synchronized void noteOpened() {
-    opened = true;
+  private boolean hasCostItsHelp(int section) {
+    Duration price = view.machines().standInTime().dividedBy(OPENINGS_A_BUILD);
+    return 1000 * delays.getOrDefault(section, 0.0) > price.toNanos();
   }
 
   @Override
@@ -94,14 +107,15 @@ final class Reserves implements Shards.Relief {
     }
     lookedAt = now;
     silence.listenOn();
-    Set<String> slowest = opened ? laggards.slowest(shards.count()) : Set.of();
+    Set<String> slowest = laggards.slowest(shards.count());
     for (int section = 0; section < shards.count(); section++) {
       String node = shards.first(section).node();
       boolean away = isAway(node);
       boolean missed = away || silence.lasts(node, DOUBT) || isOverdue(section, Silence.PERIOD);
       // The slowest change in a run, most of all if help has slowed them, and no index is closed.
       int most = missed ? Math.max(1, shards.count() / 3) : Laggards.few(shards.count());
-      boolean lags = slowest.contains(node) && laggards.lag(node) >= WORTH_HELPING;
+      boolean lags =
+          slowest.contains(node) && laggards.lag(node) >= WORTH_HELPING && hasCostItsHelp(section);
       if ((missed || lags) && admit(section, away, most)) {
         shards.groups(section).forEach(group -> prepare(group, node, !away));
       }

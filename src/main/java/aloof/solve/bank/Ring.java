@@ -144,7 +144,6 @@ final class Ring {
         }
       }
     }
-    reserves.noteOpened();
     Map<Integer, Long> waits = new HashMap<>();
     all.forEach(replies -> replies.forEach(reply -> waits.putAll(reply.message().getWaitsMap())));
     observe(waits, sections);
@@ -263,6 +262,9 @@ final class Ring {
                 section ->
                     !section.getLagging() && reached.getMissedList().contains(section.getNumber()))
             .forEach(section -> silence.listen(node(section)));
+        if (Spread.isExact(request)) {
+          reserves.noteExact(reached.getWaitsMap());
+        }
         if (request.hasSearch()) {
           observe(reached.getWaitsMap(), Spread.isExact(request) ? fit : List.of());
         }

@@ -45,18 +45,22 @@ final class NodeRun {
   private final RunScheduler scheduler;
   private final Map<Key, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
-  /** The partitions of the shards that it has agreed to prepare. */
-  private final Set<List<Integer>> granted = new HashSet<>();
+  /**
+   * The partitions of the shards that the node's open runs have agreed to prepare. Its own lock.
+   */
+  private final Set<List<Integer>> granted;
 
   NodeRun(
       NodeSolver.Parts parts,
       Schema schema,
       Nodes nodes,
       Heap heap,
+      Set<List<Integer>> granted,
       Marks marks,
       RunScheduler scheduler) {
     this.marks = marks;
     this.heap = heap;
+    this.granted = granted;
     this.parts = parts;
     this.schema = schema;
     spread = new Spread(nodes, scheduler);
@@ -112,10 +116,12 @@ final class NodeRun {
     if (!parts.indexes().keeps(partitions, schema)) {
       return false;
     }
+    Set<List<Integer>> all = new HashSet<>(Set.of(partitions));
     synchronized (this) {
-      Set<List<Integer>> all = new HashSet<>(granted);
-      all.add(partitions);
       shards.keySet().forEach(key -> all.add(key.partitions));
+    }
+    synchronized (granted) {
+      all.addAll(granted);
       if (request.getPrepare().getIfRoom() && !parts.indexes().fitTogether(all)) {
         return false;
       }

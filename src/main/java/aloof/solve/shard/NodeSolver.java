@@ -17,10 +17,12 @@ import aloof.task.Scheduler;
 import aloof.timeline.Marks;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of all runs. */
@@ -82,6 +84,10 @@ public final class NodeSolver {
   private final Scheduler scheduler;
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final EndedRuns ended = new EndedRuns();
+
+  /** Shared by the runs that overlap, since their indexes share the memory. */
+  private volatile Set<List<Integer>> granted = new HashSet<>();
+
   private long lastRun;
   private volatile Marks marks = Marks.NONE;
 
@@ -172,6 +178,7 @@ public final class NodeSolver {
             (partitions, bytes) -> claim(run, partitions, bytes),
             () -> claimLadder(run),
             working.gate(first.getQuestion().getAside())),
+        granted,
         run == 0 || first.getQuestion().getMethod() == Question.Method.SCORE ? Marks.NONE : marks,
         new RunScheduler(scheduler));
   }
@@ -239,6 +246,9 @@ public final class NodeSolver {
     ended.check(run);
     dropIdle(run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT);
     lastRun = Math.max(lastRun, run);
+    if (sessions.isEmpty()) {
+      granted = new HashSet<>();
+    }
     Session session =
         sessions.computeIfAbsent(
             run, _ -> new Session(newRun(request), request.getQuestion().getAside()));
