@@ -55,3 +55,33 @@ Commit e392986c on 32 quiet cores, three million `cards`, on three clusters that
 
 The goal is met here, but that is the machine's doing, and the pacing has no measured gain of its own. The commit before, in one disturbed trial, also answered all 844 in time, with runs of 0.67 and 0.91 s.
 On six busy cores a fresh cluster with the pacing still missed: 57% and 96% in two mixed trials, against 71% and 88% without it. Sockets and calls took about two fifths of the CPU time there.
+
+## 400 a second, and no needless snapshot
+
+Each batch cut a snapshot, and members may keep 10,000. At four batches a second that is 40 minutes. The goal was 400 scores a second with the slowest 1% under 1 s, and a snapshot only after a change.
+
+| Who knows that nothing has changed | Verdict |
+|---|---|
+| Each bank, asked before each batch | Not built. It costs a trip and a Raft read in every bank, and adds only changes that were never acknowledged |
+| The ledger, by its marks | Not built. A bank that was put back, or a restored ledger, has marks that look unchanged |
+| The leader, by each bank's reports over a link that is older than the snapshot | Chosen. A change is acknowledged only after its report, and whatever else could matter ends a link. The ledger checks the members, the schema and the retention |
+
+A keep rule expires records with each pin, and no report says that a bank has one. But its pins then lie past its last reported position, and such a snapshot serves for only ten minutes.
+
+A profile on three cores then showed two more costs. Each request looked its record up by itself, with a Raft read. And every bank walked through the day's runs for each batch, to count the member's scores: 2% of the CPU after 300 batches, and growing with each.
+Lookups now share their trips, and the walk is made every ten minutes, or near the limit. With 3 banks of 1 node and the client on those cores, the two together took 64 callers from 179 to 248 scores a second, and 256 from 310 to 501. These are single runs, and the two were not timed apart.
+
+    mvn test -Dtest=ScoresBenchmark -Dseed=482113 -Dseconds=10
+
+That asks `POST /v1/scores` with 64 tokens, since one may ask ten times a second. There are 3 banks of 3 nodes with a million `cards`, on 32 vCPUs of an AMD EPYC. All 70,000 scores were those of brute force. These are three runs in turn:
+
+| Callers | 0.6.0: scores a second | Slowest 1%, ms | Now: scores a second | Slowest 1%, ms |
+|---|---|---|---|---|
+| 1 | 4, 5, 5 | 307, 249, 246 | 6, 6, 6 | 209, 242, 199 |
+| 64 | 114, 144, 143 | 641, 557, 516 | 176, 188, 182 | 477, 392, 435 |
+| 256 | 300, 438, 423 | 1,282, 1,065, 971 | 495, 554, 507 | 826, 764, 791 |
+| 400 requests a second | 305, 389, 390 | 3,247, 641, 594 | 391, 391, 389 | 446, 449, 453 |
+| Snapshots, with the first list's | 168, 206, 210 | | 1, 1, 1 | |
+
+The last rate includes the wait for the last answers. The host was busy during the first pair. So the goal is met, but on so quiet a machine 0.6.0 mostly met its rate too: the 39 a second that set it came from seven busy cores.
+64 callers who each wait for their answer can't reach it. A lone batch takes 165 ms, with about eight durable writes in a row, and they fall into two crowds that take turns. Hours of such traffic, and more than three banks, were not measured.

@@ -57,6 +57,9 @@ final class BankSession {
 
   private static final Duration ASK_ABLE_EVERY = Duration.ofSeconds(5);
 
+  /** How long scores may take a snapshot that a keep rule would cut shorter by now. */
+  private static final Duration KEEP_RULE_LAG = Duration.ofMinutes(10);
+
   private final String bank;
   private final LeaderTerm lead;
   final LinkMeter meter = LinkMeter.atCoordinator();
@@ -379,6 +382,22 @@ final class BankSession {
   boolean lags(long revision) {
     Session open = open();
     return open != null && open.revision < revision;
+  }
+
+  /**
+   * Whether a ready snapshot holds all that the bank has acknowledged. It acknowledges a change
+   * only after its report. Only a link from before the cut shows that it was not put back since.
+   */
+  boolean isStill(SnapshotRecord snapshot) {
+    Session open = open();
+    if (open == null || open.welcomed >= snapshot.getRevision() || !isWhole(open)) {
+      return false;
+    }
+    long pinned = Records.pin(snapshot, bank).getPosition();
+    long reported = open.progress.heardPosition();
+    // A keep rule's expiry comes with each pin, and no report names it.
+    return reported == pinned
+        || (reported < pinned && lead.now() - snapshot.getRequestedAt() < KEEP_RULE_LAG.toMillis());
   }
 
   /** Whether the bank is linked and whole, knows of the run and has pinned its snapshot. */

@@ -74,6 +74,17 @@ final class Leader {
     return lines.values().stream().noneMatch(line -> line.lags(revision));
   }
 
+  /** The newest snapshot if no bank has changed since it was cut, or else 0. */
+  long unchangedSnapshot() {
+    return lead.history.snapshots(1).stream()
+        .filter(newest -> newest.getState() == SnapshotRecord.State.READY)
+        .filter(
+            newest -> lines(newest.getBanksList()).stream().allMatch(line -> line.isStill(newest)))
+        .mapToLong(SnapshotRecord::getVersion)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** The driver of a running run, which starts with those of its group on first use. */
   synchronized Optional<RunDriver> driver(long id) {
     drivers.keySet().removeIf(run -> !lead.history.isRunning(run));

@@ -88,8 +88,13 @@ final class ProgressKeeper {
 
   /** Whether the ledger holds the report that was the newest at this call. */
   synchronized BooleanSupplier caughtUp() {
-    long position = heard == null ? 0 : heard.getMark().getPosition();
+    long position = heardPosition();
     return () -> recordedPosition() >= position;
+  }
+
+  /** That of the bank's last change, by its newest report. */
+  synchronized long heardPosition() {
+    return heard == null ? 0 : heard.getMark().getPosition();
   }
 
   private synchronized long recordedPosition() {

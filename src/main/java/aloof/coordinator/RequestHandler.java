@@ -6,6 +6,7 @@ import aloof.ledger.Coverage;
 import aloof.ledger.Ledger;
 import aloof.ledger.Nightly;
 import aloof.ledger.Records;
+import aloof.ledger.ScoreRules;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -61,16 +62,21 @@ final class RequestHandler {
             || AuditRules.isAudit(request.getStart().getQuestion()))) {
       throw new Refusal("Only the consortium's operator may do this.");
     }
+    long unchanged =
+        ScoreRules.takesNewest(request.getStart().getQuestion()) ? leader.unchangedSnapshot() : 0;
     if (!operator) {
       ledger.members().member(asker);
-      requireRoom(asker, request);
+      if (unchanged == 0) {
+        requireRoom(asker, request);
+      }
     }
     LedgerCommand.Builder command = LeaderTerm.command().setRequestedBy(asker);
     LeaderReply.Builder reply = LeaderReply.newBuilder();
     switch (request.getKindCase()) {
       case START ->
           lead.history
-              .group(known(lead.write(command.setStart(request.getStart()))))
+              .group(
+                  known(lead.write(command.setStart(request.getStart()).setUnchanged(unchanged))))
               .forEach(run -> reply.addRuns(live(run)));
       case WATCH_RUN -> watchRun(request.getWatchRun()).ifPresent(run -> withList(reply, run));
       case RESULT -> result(request.getResult()).ifPresent(run -> withList(reply, run));

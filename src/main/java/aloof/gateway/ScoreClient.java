@@ -57,7 +57,7 @@ public final class ScoreClient {
    * are those of these ids, and NaN for one that the snapshot lacks. Throws {@link Busy} if the
    * bank's queue is full.
    *
-   * @param snapshot 0 asks for a new one
+   * @param snapshot 0 asks for one with the newest records
    */
   public RunRecord scores(List<String> ids, long snapshot, int neighbors, Duration deadline) {
     return scores(ids, snapshot, neighbors, null, deadline);

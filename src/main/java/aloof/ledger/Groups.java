@@ -54,10 +54,11 @@ public final class Groups {
 
   /** Refuses a request whose key has started other runs than these. */
   static void requireSame(Collection<Question> asked, List<RunRecord> started) {
+    boolean newest = asked.stream().anyMatch(ScoreRules::takesNewest);
     if (!asked.stream()
         .map(History::brief)
         .toList()
-        .equals(started.stream().map(Groups::asAsked).toList())) {
+        .equals(started.stream().map(run -> asAsked(run, newest)).toList())) {
       throw new Refusal(
           "This key was used for run "
               + started.getFirst().getQuestion().getRun()
@@ -65,9 +66,9 @@ public final class Groups {
     }
   }
 
-  private static Question asAsked(RunRecord run) {
+  private static Question asAsked(RunRecord run, boolean newest) {
     Question.Builder asked = History.brief(run.getQuestion()).toBuilder().clearRun().clearGroup();
-    return (run.getOwnSnapshot() ? asked.clearSnapshot() : asked).build();
+    return (newest || run.getOwnSnapshot() ? asked.clearSnapshot() : asked).build();
   }
 
   /** The run whose status is the group's. So a group is committed only if all of its runs are. */

@@ -17,6 +17,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.StandingQuestion;
 import aloof.raft.BulkFiles;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -468,6 +469,14 @@ public final class History {
         maxBytes,
         Iterables.filter(archivedAfter(after), record -> !late.contains(record)),
         late.stream().sorted(BY_REVISION).toList());
+  }
+
+  /** As they are now. */
+  public synchronized List<RunRecord> runsChangedAfter(long after) {
+    return ImmutableList.copyOf(
+        Iterables.filter(
+            Iterables.concat(archivedAfter(after), byRevision.tailMap(after, false).values()),
+            RunRecord.class));
   }
 
   private Iterable<Message> archivedAfter(long after) {

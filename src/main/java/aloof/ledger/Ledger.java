@@ -230,7 +230,7 @@ public final class Ledger implements StateMachine {
     }
     switch (command.getKindCase()) {
       case START -> {
-        return start(command.getStart(), command.getRequestedBy(), now, command.getFormat());
+        return start(command);
       }
       case CUT -> {
         return cut(command.getCut(), command.getRequestedBy(), now, command.getFormat());
@@ -457,7 +457,11 @@ public final class Ledger implements StateMachine {
   }
 
   /** Returns the number of the first run. There is one for each question. */
-  private long start(StartRun start, String requestedBy, long now, int format) {
+  private long start(LedgerCommand command) {
+    StartRun start = command.getStart();
+    String requestedBy = command.getRequestedBy();
+    long now = command.getNow();
+    int format = command.getFormat();
     String key = scoped(requestedBy, start.getKey());
     SequencedMap<String, Question> asked = Groups.asked(start, history, format);
     Optional<RunRecord> earlier = history.runWithKey(key);
@@ -476,7 +480,10 @@ public final class Ledger implements StateMachine {
     }
     Question question = asked.firstEntry().getValue();
     checkRoom(question, asked.size(), requestedBy, format);
-    long version = question.getSnapshot();
+    long version =
+        ScoreRules.takesNewest(question) && servesAsNew(command.getUnchanged(), now)
+            ? command.getUnchanged()
+            : question.getSnapshot();
     checkNotHeld(requestedBy);
     if (format > 3
         && !requestedBy.equals(OPERATOR)
@@ -516,6 +523,17 @@ public final class Ledger implements StateMachine {
           var _ = newRun(fresh, each.toBuilder().setGroup(group).build(), snapshot);
         });
     return first;
+  }
+
+  /** Whether a new snapshot would have the same banks and schema, and this one will be kept. */
+  private boolean servesAsNew(long version, long now) {
+    return history
+        .snapshot(version)
+        .filter(old -> old.getState() == State.READY && SnapshotRules.obstacle(old).isEmpty())
+        .filter(old -> old.getBanksList().equals(members.names()))
+        .filter(old -> old.getSchemaVersion() == schemas.forSnapshot())
+        .filter(old -> now - old.getRequestedAt() < settings.getRetentionMillis() / 2)
+        .isPresent();
   }
 
   /** Notes which standing question a run by hand asks, and in which night. */

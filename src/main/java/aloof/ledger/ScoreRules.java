@@ -21,6 +21,11 @@ public final class ScoreRules {
     return question.getMethod() == Question.Method.SCORE;
   }
 
+  /** Whether it is for scores among the newest records, which need no snapshot of their own. */
+  public static boolean takesNewest(Question question) {
+    return isScore(question) && question.getSnapshot() == 0;
+  }
+
   static void checkRoom(String bank, History history) {
     if (history.running().stream()
             .filter(run -> isScore(run.getQuestion()) && run.getRequestedBy().equals(bank))

@@ -100,7 +100,7 @@ public final class Web {
                     .routes(),
                 new FeedApi(gateway.feed()).routes(),
                 new RecordApi(client, gateway.confirmer()).routes(),
-                new ScoreApi(gateway, client, runs).routes(),
+                new ScoreApi(gateway, client, runs, scheduler).routes(),
                 new PrivacyApi(gateway, state.freshness).routes())
             .flatMap(List::stream)
             .toList();

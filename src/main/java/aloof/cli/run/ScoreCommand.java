@@ -38,7 +38,10 @@ final class ScoreCommand implements Callable<Integer> {
       description = "The record's id.")
   String id = "";
 
-  @Option(names = "--snapshot", paramLabel = "V", description = "Default: cut a new one.")
+  @Option(
+      names = "--snapshot",
+      paramLabel = "V",
+      description = "Default: one with the newest records.")
   @Nullable Long snapshot;
 
   @Option(

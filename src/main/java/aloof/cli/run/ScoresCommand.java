@@ -56,7 +56,10 @@ final class ScoresCommand implements Callable<Integer> {
       description = "Gets the columns id and score.")
   Path out = Path.of("");
 
-  @Option(names = "--snapshot", paramLabel = "V", description = "Default: cut a new one.")
+  @Option(
+      names = "--snapshot",
+      paramLabel = "V",
+      description = "Default: one with the newest records.")
   @Nullable Long snapshot;
 
   @Option(

@@ -28,6 +28,7 @@ public final class Admission {
   private final History history;
   private final LongPredicate logged;
   private final WindowEdges edges;
+  private final ScoreCeilings ceilings;
 
   /** Kept, since some take a walk through the history. */
   private final Map<Long, Ruling> verdicts = new HashMap<>();
@@ -36,6 +37,7 @@ public final class Admission {
   Admission(Supplier<BankPolicy> inForce, History history, LongPredicate logged) {
     this.logged = logged;
     this.edges = new WindowEdges(history);
+    this.ceilings = new ScoreCeilings(history);
     this.inForce = inForce;
     this.history = history;
   }
@@ -92,7 +94,8 @@ public final class Admission {
           && !isUsual(run.getQuestion().getNeighbors())) {
         return Rule.STANDING_ONLY;
       }
-      return earlierScores(run) + run.getQuestion().getTop() <= Policy.of(policy).scores()
+      long room = Policy.of(policy).scores() - run.getQuestion().getTop();
+      return ceilings.before(run) <= room || earlierScores(run) <= room
           ? Rule.ADMITTED
           : Rule.SCORES_USED;
     }

@@ -12,6 +12,7 @@ import aloof.model.Schema;
 import aloof.proto.RunRecord;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
+import aloof.task.Scheduler;
 import aloof.web.http.Call;
 import aloof.web.http.Problem;
 import aloof.web.http.Route;
@@ -25,7 +26,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The pooled scores of the bank's own records. */
-public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
+public final class ScoreApi {
   /** Short enough for the answer to come before the page gives up on the gateway. */
   private static final Duration DEADLINE = Duration.ofSeconds(30);
 
@@ -34,13 +35,13 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
 
   record ScoreQuestion(
       @JsonPropertyDescription("One of this bank's record ids.") String id,
-      @JsonPropertyDescription("By default a new one is cut.") @Nullable Long snapshot,
+      @JsonPropertyDescription("By default one with the newest records.") @Nullable Long snapshot,
       @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors,
       @JsonPropertyDescription(OLDER) @Nullable String neighborsBefore) {}
 
   record BatchQuestion(
       @JsonPropertyDescription("Up to 1,000 of this bank's record ids.") List<String> ids,
-      @JsonPropertyDescription("By default a new one is cut.") @Nullable Long snapshot,
+      @JsonPropertyDescription("By default one with the newest records.") @Nullable Long snapshot,
       @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors,
       @JsonPropertyDescription(OLDER) @Nullable String neighborsBefore) {}
 
@@ -50,8 +51,25 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
           @Nullable Double score) {}
 
   record BatchScores(
-      @JsonPropertyDescription("Absent if none had to be cut.") @Nullable Long snapshot,
+      @JsonPropertyDescription("Absent if none was named, and no id is stored.")
+          @Nullable Long snapshot,
       @JsonPropertyDescription("In the ids' order.") List<IdScore> scores) {}
+
+  private final Gateway gateway;
+  private final BankClient bank;
+  private final RunFinder runs;
+  private final SharedLookups lookups;
+
+  public ScoreApi(Gateway gateway, BankClient bank, RunFinder runs, Scheduler scheduler) {
+    this.gateway = gateway;
+    this.bank = bank;
+    this.runs = runs;
+    lookups = new SharedLookups(this::stored, gateway::schema, scheduler);
+  }
+
+  private List<String> stored(OptionalLong snapshot, List<String> ids) {
+    return bank.records(snapshot).findAll(ids).stream().map(StoredRecords.Found::id).toList();
+  }
 
   public List<Route> routes() {
     return List.of(
@@ -72,10 +90,9 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
     Limits.checkQuestion(1, neighbors);
     OptionalLong snapshot = snapshot(asked.snapshot());
     String id =
-        bank.records(snapshot)
-            .find(asked.id())
-            .orElseThrow(() -> Problem.notFound("This bank holds no record with that id."))
-            .id();
+        lookups
+            .find(snapshot, asked.id())
+            .orElseThrow(() -> Problem.notFound("This bank holds no record with that id."));
     return RunJson.score(
         BatchScorer.requireScored(run(List.of(id), snapshot, neighbors, asked.neighborsBefore())),
         id);
@@ -91,10 +108,7 @@ public record ScoreApi(Gateway gateway, BankClient bank, RunFinder runs) {
     }
     var scored =
         new BatchScorer(
-                at ->
-                    bank.records(at).findAll(asked.ids()).stream()
-                        .map(StoredRecords.Found::id)
-                        .toList(),
+                at -> stored(at, asked.ids()),
                 (ids, at) -> run(ids, at, neighbors, asked.neighborsBefore()))
             .score(snapshot(asked.snapshot()));
     Schema schema = gateway.schema();
