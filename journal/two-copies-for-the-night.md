@@ -88,7 +88,7 @@ In the simulation a killed or paused machine, the leader too, leaves a load at 5
 
 | Option | Why |
 |---|---|
-| Fewer calls than the square of the bank | **A bank of 222 still makes 49,000.** Each machine needs rows from each loader, so only a second hop saves calls. A node's 222 each way cost about 0.15 s of its profile, and another crossing of the bytes 0.3 s and more |
+| Fewer calls than the square of the bank | **A bank of 222 still made 49,000,** until [relays](relays.md) came. Each machine needs rows from each loader, so only a second hop saves calls. A node's 222 each way cost about 0.15 s of its profile, and another crossing of the bytes 0.3 s and more |
 | The slices, synced by their first holders, as the second copy | Bytes would cross once, not twice, which might save 0.8 s of a machine's 4.7. But a lost bundle would have to be put together from all machines, and repair, health, backups and erasure all count whole files |
 | A check that keeps its listing while other loads commit | Views change at most once a second anyway, and overlapping loads' receipts would be less exact |
 | Unpacking with one unaligned load for each value | 35 ms for a day against 40 |
