@@ -70,6 +70,11 @@ public record LoadConfirmer(
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofMillis(200);
 
+  /**
+   * A large bank's leader takes up to a second, and all its loaders would ask the others meanwhile.
+   */
+  private static final Duration LOAD_RETRY = Duration.ofSeconds(1);
+
   /** After this long, the leader may be out of the loader's reach, and not of its followers'. */
   private static final Duration RELAY_AFTER = Duration.ofSeconds(2);
 
@@ -86,6 +91,7 @@ public record LoadConfirmer(
             askAll(
                 member -> network.call(member, method, request, CALL_TIMEOUT),
                 RELAY_PATIENCE,
+                RETRY,
                 () -> NO_LEADER));
   }
 
@@ -175,15 +181,19 @@ public record LoadConfirmer(
                     CALL_TIMEOUT)
                 .thenAccept(reply -> hear(reply.getValue(), why)),
         PATIENCE,
+        method.equals(CONFIRM) ? LOAD_RETRY : RETRY,
         () -> failure + " " + why.get());
   }
 
   /** All are asked at once, since only the one that leads has the link. */
   @CanIgnoreReturnValue
   private <T> T askAll(
-      Function<String, CompletableFuture<T>> call, Duration patience, Supplier<String> failure) {
+      Function<String, CompletableFuture<T>> call,
+      Duration patience,
+      Duration pause,
+      Supplier<String> failure) {
     long start = network.listenedNanos(scheduler);
-    return new Failover<>(scheduler, members, Duration.ZERO, RETRY)
+    return new Failover<>(scheduler, members, Duration.ZERO, pause)
         .ask(
             call,
             _ -> {

@@ -266,7 +266,9 @@ public final class Loader {
           if (!delete) {
             load.note(TIMES_NOTE, TIMED);
             // Without it, each loader of the next night would have stored records sampled.
-            noteProfile(profile, schema, load.columns(), load::note);
+            Columns columns = load.columns();
+            noteProfile(
+                profile, history(schema, columns), profileNote(schema, columns), load::note);
           }
           LoadReceipt stored = load.commit();
           return new Receipt(stored.getRows(), 0, List.of(), stored, load.committed().isPresent());
@@ -475,8 +477,7 @@ public final class Loader {
       if (!options.delete()) {
         scan.beforeList(() -> checkListOrder(schema, options, notes));
       }
-      Profile history = history(schema, columns);
-      UnitCheck units = units(schema, history);
+      UnitCheck units = units(schema, columns);
       if (!options.delete() && !options.accepted().drift()) {
         scan.afterTable(units::addFile);
       }
@@ -487,6 +488,7 @@ public final class Loader {
         warnings.addAll(ownWarnings(scan, schema));
         return new Checked(scan, source, warnings);
       }
+      Profile history = units.readHistory();
       boolean lacksTimes = false;
       if (options.read().timeColumn() != null) {
         notes.accept(TIMES_NOTE, TIMED);
@@ -503,7 +505,7 @@ public final class Loader {
       if (options.strict() && !warnings.isEmpty()) {
         throw new Refusal("Refused under --strict: " + warnings.getFirst());
       }
-      noteProfile(scan.profile(), schema, columns, notes);
+      noteProfile(scan.profile(), history, profileNote(schema, columns), notes);
       if (options.accepted().stripping() || scan.accepted() == 0) {
         return new Checked(scan, source, warnings);
       }
@@ -512,12 +514,11 @@ public final class Loader {
     }
   }
 
-  private void noteProfile(
-      Profile load, Schema schema, Columns columns, BiConsumer<String, ByteString> notes) {
-    // Other loads may have committed while this one was read.
-    Profile after = history(schema, columns);
-    after.addLoad(load);
-    notes.accept(profileNote(schema, columns), after.toMessage().toByteString());
+  /** The history is read after the rows, since other loads may commit meanwhile. */
+  private static void noteProfile(
+      Profile load, Profile history, String name, BiConsumer<String, ByteString> notes) {
+    history.addLoad(load);
+    notes.accept(name, history.toMessage().toByteString());
   }
 
   /** A column is stored as a feature or as an attribute, and an announcement may be withdrawn. */
@@ -555,8 +556,8 @@ public final class Loader {
         .orElse(new Profile(schema.size()));
   }
 
-  private UnitCheck units(Schema schema, Profile history) {
-    return new UnitCheck(schema, history, this::storedSizes, listener);
+  private UnitCheck units(Schema schema, Columns columns) {
+    return new UnitCheck(schema, () -> history(schema, columns), this::storedSizes, listener);
   }
 
   private ValueSizes storedSizes(List<String> names) {
@@ -570,7 +571,7 @@ public final class Loader {
     VersionedLoad.Hearer source = job.source().hearer(notes);
     return job.options().accepted().drift()
         ? source
-        : source.andThen(units(schema, history(schema, columns)).ofTakenRows());
+        : source.andThen(units(schema, columns).ofTakenRows());
   }
 
   private void judgeHiding(String cause, Job job) {

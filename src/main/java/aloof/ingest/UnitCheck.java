@@ -13,8 +13,10 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,25 +42,29 @@ final class UnitCheck {
   private record Suspect(String where, int feature, long nonzeros, double size, double spread) {}
 
   private final Schema schema;
-  private final Profile history;
+  private final Supplier<Profile> histories;
+  private @Nullable Profile history;
   private final Function<List<String>, ValueSizes> stored;
   private @Nullable ValueSizes smallSample;
   private final Listener listener;
   private final List<Suspect> inFiles = new ArrayList<>();
   private int files;
 
+  /** The first file, which counts only once there is another. */
+  private Map.@Nullable Entry<String, Profile> first;
+
   /**
-   * @param history of all the bank's loads, any of which may be all that is left. It only decides
-   *     whether {@code stored} is asked, so that an ordinary load calls no node
+   * @param histories reads that of all the bank's loads, any of which may be all that is left. It
+   *     only decides whether {@code stored} is asked, so that an ordinary load calls no node
    * @param stored as {@link aloof.storage.load.StoredRecords#sizes}
    */
   UnitCheck(
       Schema schema,
-      Profile history,
+      Supplier<Profile> histories,
       Function<List<String>, ValueSizes> stored,
       Listener listener) {
     this.schema = schema;
-    this.history = history;
+    this.histories = histories;
     this.stored = stored;
     this.listener = listener;
   }
@@ -76,8 +82,21 @@ final class UnitCheck {
   }
 
   void addFile(String name, Profile rows) {
-    files++;
+    if (++files == 1) {
+      first = Map.entry(name, rows);
+      return;
+    }
+    if (first != null) {
+      inFiles.addAll(suspects(" in " + first.getKey(), first.getValue()));
+      first = null;
+    }
     inFiles.addAll(suspects(" in " + name, rows));
+  }
+
+  /** Reads it anew, since other loads may have committed meanwhile. */
+  Profile readHistory() {
+    history = histories.get();
+    return history;
   }
 
   /** One wrong file hardly moves the whole load. */
@@ -102,12 +121,13 @@ final class UnitCheck {
   }
 
   private List<Suspect> suspects(String where, Profile rows) {
+    Profile loads = history == null ? readHistory() : history;
     return IntStream.range(0, schema.size())
         .filter(f -> rows.nonzeros(f) >= ENOUGH_VALUES && rows.spread(f) > 0)
         .filter(
             f ->
-                history.nonzeros(f) < ENOUGH_VALUES
-                    || history.farthestLoad(f, rows.size(f)) > SUSPECT_FACTOR)
+                loads.nonzeros(f) < ENOUGH_VALUES
+                    || loads.farthestLoad(f, rows.size(f)) > SUSPECT_FACTOR)
         .mapToObj(f -> new Suspect(where, f, rows.nonzeros(f), rows.size(f), rows.spread(f)))
         .toList();
   }

@@ -49,7 +49,7 @@ class UnitCheckTest {
       sizes.add(schema.names(), Arrays.copyOfRange(stored, at, at + schema.size()));
     }
     try {
-      new UnitCheck(schema, history(schema, stored), _ -> sizes, Listener.SILENT)
+      new UnitCheck(schema, () -> history(schema, stored), _ -> sizes, Listener.SILENT)
           .check(profile(schema, loaded));
       return "";
     } catch (Refusal refusal) {
@@ -90,7 +90,7 @@ class UnitCheckTest {
   void anOrdinaryLoadAsksNoNode() {
     new UnitCheck(
             SCHEMA,
-            history(SCHEMA, draw(1, 1000, UnitCheckTest::euros)),
+            () -> history(SCHEMA, draw(1, 1000, UnitCheckTest::euros)),
             _ -> fail("asked"),
             Listener.SILENT)
         .check(profile(SCHEMA, draw(2, 500, UnitCheckTest::euros)));

@@ -19,6 +19,11 @@ import java.util.concurrent.CompletableFuture;
 record Standby(ClusterFolder folder, String bank, Path marker) {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration MARKER_POLL = Duration.ofMillis(10);
+  private static final int POLLS_A_LOOK = 6000;
+
+  /** Well within a load's patience with members that are gone. */
+  private static final Duration USUAL_LOAD = Duration.ofSeconds(12);
+
   private static final Duration PING_TIMEOUT = Duration.ofMinutes(1);
 
   /** The code that sends a load runs once for each TLS record, and is compiled after 2,000 uses. */
@@ -44,8 +49,13 @@ record Standby(ClusterFolder folder, String bank, Path marker) {
     whenReady.run();
     System.err.println("Waiting for " + marker + ".");
     while (!isDue()) {
-      folder.scheduler().sleep(MARKER_POLL);
+      // Asking where the members are would be half of a load's calls to them, so it is done now.
+      var _ = folder.followGateways(bank).get();
+      for (int poll = 0; poll < POLLS_A_LOOK && !isDue(); poll++) {
+        folder.scheduler().sleep(MARKER_POLL);
+      }
     }
+    folder.keepGateways(bank, USUAL_LOAD);
     // A node on this core would otherwise go on with its chores until the files have been read.
     var _ = peers.thenAccept(machines -> machines.forEach(to -> announce(network, to)));
   }

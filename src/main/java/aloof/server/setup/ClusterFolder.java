@@ -180,7 +180,16 @@ public final class ClusterFolder implements AutoCloseable {
 
   /** The gateways' addresses, for a caller that lives long and tries again. */
   public Supplier<List<String>> followGateways(String bank) {
-    return finder(layout.backup(bank).exist() ? bank : known(bank))::follow;
+    return gatewayFinder(bank)::follow;
+  }
+
+  /** Has {@link #followGateways} keep to those that it knows, for this long. */
+  public void keepGateways(String bank, Duration time) {
+    gatewayFinder(bank).rest(time);
+  }
+
+  private MemberFinder gatewayFinder(String bank) {
+    return finder(layout.backup(bank).exist() ? bank : known(bank));
   }
 
   /** A client of the bank that follows its members, however long it lives. */

@@ -90,6 +90,11 @@ public final class MemberFinder {
     return known();
   }
 
+  /** Has {@link #follow} ask nobody for this long. */
+  synchronized void rest(Duration time) {
+    nextLook = scheduler.nanos() + time.toNanos();
+  }
+
   /** Asks the site. If nobody answers soon, it returns what was known. */
   Seating ask() {
     Search search = new Search(recall());
