@@ -10,7 +10,6 @@ import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Tallies;
-import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
@@ -28,16 +27,9 @@ final class BankAudit extends BankRounds {
   /** How many records it has scored at home, or -1 before that. */
   private int chosen = -1;
 
-  BankAudit(
-      Question question,
-      BankView view,
-      long term,
-      DisclosureLog log,
-      OwnLists ownLists,
-      SerialQueue logging,
-      Laggards laggards) {
-    super(question, view, term, log, ownLists, logging, laggards);
-    this.ownLists = ownLists;
+  BankAudit(Question question, BankView view, long term, Shared shared) {
+    super(question, view, term, shared);
+    ownLists = shared.ownLists();
   }
 
   /** The bank's own list in the run that is being audited. */

@@ -17,7 +17,6 @@ import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Tallies;
-import aloof.task.SerialQueue;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -40,15 +39,8 @@ final class BankClassic extends BankRounds {
   private List<Contender> shown = List.of();
   private double rest = Double.POSITIVE_INFINITY;
 
-  BankClassic(
-      Question question,
-      BankView view,
-      long term,
-      DisclosureLog log,
-      OwnLists ownLists,
-      SerialQueue logging,
-      Laggards laggards) {
-    super(question, view, term, log, ownLists, logging, laggards);
+  BankClassic(Question question, BankView view, long term, Shared shared) {
+    super(question, view, term, shared);
     set = new SolvingSet(view);
   }
 

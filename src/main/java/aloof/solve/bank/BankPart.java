@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * records that left, and the hub their verdicts. Safe for many threads.
  */
 abstract class BankPart {
+  /** What all of a gateway's runs have in common. They take turns in {@code logging}. */
+  record Shared(DisclosureLog log, OwnLists ownLists, SerialQueue logging, Laggards laggards) {}
+
   /** The Raft term in which this gateway leads. */
   final long term;
 
@@ -68,23 +71,16 @@ abstract class BankPart {
   private long serial;
   BankReply last = BankReply.getDefaultInstance();
 
-  BankPart(
-      Question question,
-      BankView view,
-      long term,
-      DisclosureLog log,
-      OwnLists ownLists,
-      SerialQueue logging,
-      Laggards laggards) {
+  BankPart(Question question, BankView view, long term, Shared shared) {
     this.question = question;
     this.view = view;
     this.term = term;
-    this.log = log;
+    log = shared.log;
     tokens = new RunTokens(log, view.machines(), question.getRun());
-    ring = new Ring(view, term, laggards);
+    ring = new Ring(view, term, shared.laggards);
     contenders = new Contenders(view);
-    gate = new Gate(view, question, log, tokens, contenders, logging);
-    certifier = new Certifier(view, question, contenders, ownLists);
+    gate = new Gate(view, question, log, tokens, contenders, shared.logging);
+    certifier = new Certifier(view, question, contenders, shared.ownLists);
     turns = new SerialQueue(view.scheduler());
   }
 
@@ -264,7 +260,7 @@ abstract class BankPart {
     return parcel
         .batch()
         .addAllTokens(Lists.transform(parcel.records(), one -> one.token))
-        .setSealed(key.closeWhole(Lists.transform(parcel.records(), one -> one.point)))
+        .setSealed(key.close(Lists.transform(parcel.records(), one -> one.point)))
         .setTrail(gate.trail(key));
   }
 

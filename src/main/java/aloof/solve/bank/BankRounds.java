@@ -1,8 +1,6 @@
 package aloof.solve.bank;
 
-import aloof.model.RecordId;
 import aloof.model.Score;
-import aloof.model.Squares;
 import aloof.proto.AdvanceReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Batch;
@@ -17,10 +15,9 @@ import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Rung;
-import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * A method without rungs at a gateway. In each wave the records with the highest bounds leave, and
@@ -35,15 +32,8 @@ abstract class BankRounds extends BankPart {
   /** Those that the last count has found ready to leave, in that order. */
   private List<Contender> counted = List.of();
 
-  BankRounds(
-      Question question,
-      BankView view,
-      long term,
-      DisclosureLog log,
-      OwnLists ownLists,
-      SerialQueue logging,
-      Laggards laggards) {
-    super(question, view, term, log, ownLists, logging, laggards);
+  BankRounds(Question question, BankView view, long term, Shared shared) {
+    super(question, view, term, shared);
     answerer = new Answerer(view, ring, (_, _) -> {});
   }
 
@@ -124,12 +114,10 @@ abstract class BankRounds extends BankPart {
   /** Searches at home for those of some records that it hasn't yet. */
   final void ready(List<Contender> records) {
     List<Contender> fresh = records.stream().filter(one -> one.step < HomeLadder.READY).toList();
-    List<double[]> lists = searchAtHome(fresh);
-    Predicate<RecordId> findsItself = view.neighborsAmong(Lists.transform(fresh, one -> one.id));
-    for (int r = 0; r < fresh.size(); r++) {
-      Contender one = fresh.get(r);
-      double[] list = findsItself.test(one.id) ? Squares.withoutSelf(lists.get(r)) : lists.get(r);
-      one.home = Squares.within(list, Double.POSITIVE_INFINITY, view.k());
+    Iterator<double[]> lists =
+        view.withoutSelves(Lists.transform(fresh, one -> one.id), searchAtHome(fresh)).iterator();
+    for (Contender one : fresh) {
+      one.home = lists.next();
       one.lower(Score.of(one.home, view.k()), Rung.EXACT);
       one.step = HomeLadder.READY;
     }

@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,23 +125,14 @@ public final class BankScorer {
         log.ids(id).stream().map(one -> Objects.requireNonNull(found.get(one))).toList();
     List<double[]> points = Lists.transform(records, Bounded::point);
     List<double[]> home = search(run, points, _ -> Double.POSITIVE_INFINITY);
-    Predicate<RecordId> findsItself =
-        run.view.neighborsAmong(Lists.transform(records, Bounded::id));
-    List<double[]> others =
-        IntStream.range(0, home.size())
-            .mapToObj(
-                r ->
-                    findsItself.test(records.get(r).id())
-                        ? Squares.withoutSelf(home.get(r))
-                        : Squares.within(home.get(r), Double.POSITIVE_INFINITY, run.view.k()))
-            .toList();
+    List<double[]> others = run.view.withoutSelves(Lists.transform(records, Bounded::id), home);
     var reply = BankReply.newBuilder();
     reply
         .getAdvanceBuilder()
         .getBatchBuilder()
         .setPurpose(Batch.Purpose.SCORE)
         .addAllTokens(ContiguousSet.closedOpen(0, records.size()))
-        .setSealed(key.closeWhole(points))
+        .setSealed(key.close(points))
         .setHome(Codec.distances(others, true));
     return reply;
   }

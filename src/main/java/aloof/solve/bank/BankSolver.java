@@ -25,13 +25,10 @@ public final class BankSolver {
   private final String bank;
   private final LongFunction<Schema> schemas;
   private final Machines machines;
-  private final DisclosureLog log;
-  private final OwnLists ownLists;
   private final Notary notary;
   private final Scheduler scheduler;
-  private final Map<Long, BankPart> waves = new HashMap<>();
-  private final SerialQueue logging;
-  private final Laggards laggards = new Laggards();
+  private final Map<Long, BankPart> parts = new HashMap<>();
+  private final BankPart.Shared shared;
   private final Map<Long, Keyring> keyrings = new HashMap<>();
   private final EndedRuns ended = new EndedRuns();
 
@@ -47,18 +44,16 @@ public final class BankSolver {
     this.bank = bank;
     this.schemas = schemas;
     this.machines = machines;
-    this.log = log;
-    this.ownLists = ownLists;
     this.notary = notary;
     this.scheduler = scheduler;
-    logging = new SerialQueue(scheduler);
+    shared = new BankPart.Shared(log, ownLists, new SerialQueue(scheduler), new Laggards());
   }
 
   /** Blocks until the answer is ready. Safe to repeat. The run has {@code allowed} time in all. */
   public BankReply handle(BankRequest request, Duration allowed) {
     Question question = request.getQuestion();
     return keyring(question.getRun())
-        .handle(request, (opened, key) -> waves(question, allowed).handle(opened, key));
+        .handle(request, (opened, key) -> part(question, allowed).handle(opened, key));
   }
 
   /** The values that this bank has sealed in its reply to a request. */
@@ -78,11 +73,11 @@ public final class BankSolver {
   }
 
   /** An earlier term's gateway may have missed what another has logged since. */
-  private BankPart waves(Question question, Duration allowed) {
+  private BankPart part(Question question, Duration allowed) {
     long term = machines.term();
     BankPart run;
     synchronized (this) {
-      run = waves.get(question.getRun());
+      run = parts.get(question.getRun());
     }
     if (run != null && run.term >= term) {
       return run;
@@ -90,15 +85,14 @@ public final class BankSolver {
     BankView view = view(question);
     BankPart fresh =
         switch (question.getMethod()) {
-          case LADDER ->
-              new BankWaves(question, view, term, log, ownLists, logging, laggards, allowed);
-          case CLASSIC -> new BankClassic(question, view, term, log, ownLists, logging, laggards);
-          case AUDIT -> new BankAudit(question, view, term, log, ownLists, logging, laggards);
+          case LADDER -> new BankWaves(question, view, term, shared, allowed);
+          case CLASSIC -> new BankClassic(question, view, term, shared);
+          case AUDIT -> new BankAudit(question, view, term, shared);
           case SCORE, UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
         };
     synchronized (this) {
       ended.check(question.getRun());
-      return waves.merge(
+      return parts.merge(
           question.getRun(),
           fresh,
           (old, _) -> {
@@ -135,14 +129,14 @@ public final class BankSolver {
 
   /** Drops all that is held for a run that has ended, other banks' candidates included. */
   public void forget(long run) {
-    BankPart inWaves;
+    BankPart dropped;
     synchronized (this) {
       ended.add(run);
       keyrings.remove(run);
-      inWaves = waves.remove(run);
+      dropped = parts.remove(run);
     }
-    if (inWaves != null) {
-      inWaves.close();
+    if (dropped != null) {
+      dropped.close();
     }
   }
 }

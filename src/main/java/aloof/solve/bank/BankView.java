@@ -3,6 +3,7 @@ package aloof.solve.bank;
 import aloof.model.Neighborhood;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.model.Squares;
 import aloof.proto.Question;
 import aloof.proto.ShardFetch;
 import aloof.proto.ShardRequest;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** What all of a gateway's parts know about one run. */
 record BankView(
@@ -93,6 +95,16 @@ record BankView(
           .forEach(record -> found.add(record.id()));
     }
     return found::contains;
+  }
+
+  /** Each record's nearest k squares to others, from a search for k + 1 around it. */
+  List<double[]> withoutSelves(List<RecordId> ids, List<double[]> found) {
+    Predicate<RecordId> findsItself = neighborsAmong(ids);
+    return IntStream.range(0, ids.size())
+        .mapToObj(
+            r -> findsItself.test(ids.get(r)) ? Squares.withoutSelf(found.get(r)) : found.get(r))
+        .map(list -> Squares.within(list, Double.POSITIVE_INFINITY, k))
+        .toList();
   }
 
   /** About this many random listable records, or as many as fit a message. */

@@ -20,10 +20,10 @@ import aloof.proto.Vouch;
 import aloof.proto.Vouchers;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.proof.WitnessCounts;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
 import aloof.solve.protocol.Tallies;
-import aloof.task.SerialQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -67,16 +67,8 @@ final class BankWaves extends BankPart {
   /** What the last count has found. */
   private WaveReport counted = WaveReport.getDefaultInstance();
 
-  BankWaves(
-      Question question,
-      BankView view,
-      long term,
-      DisclosureLog log,
-      OwnLists ownLists,
-      SerialQueue logging,
-      Laggards laggards,
-      Duration allowed) {
-    super(question, view, term, log, ownLists, logging, laggards);
+  BankWaves(Question question, BankView view, long term, Shared shared, Duration allowed) {
+    super(question, view, term, shared);
     centers = new Centers(view);
     inflow = new Inflow(ring, contenders, view.scheduler());
     published = new Published(view);
@@ -85,7 +77,7 @@ final class BankWaves extends BankPart {
         new Forecast(
             question,
             view,
-            new WaveEvidence(view, contenders, home, centers, published),
+            new Evidence(view, contenders, home, centers, published),
             gate::room,
             allowed);
     chooser = new Chooser(view, question, contenders, home, gate, forecast, shrinkage);
@@ -129,8 +121,21 @@ final class BankWaves extends BankPart {
     }
   }
 
+  /** The bank confirms its own proofs by itself, and only the counts of the shared ones leave. */
   private Vouchers vouch(Vouch request) {
-    return BankProofs.vouch(request, view.k(), this::count, this::confirm, view.scheduler());
+    if (request.getAfter() > 0) {
+      return count(request.getAfter());
+    }
+    CompletableFuture<Vouchers> shared = view.scheduler().fork("count witnesses", () -> count(0));
+    for (long after = Long.MIN_VALUE; after < 0; ) {
+      Vouchers own = count(after);
+      Confirm.Builder holding = WitnessCounts.confirm(own, own, view.k());
+      if (holding.getHandlesCount() > 0) {
+        confirm(holding.build());
+      }
+      after = own.getMore() ? WitnessCounts.last(own) : 0;
+    }
+    return view.scheduler().join(shared);
   }
 
   private Vouchers count(long after) {

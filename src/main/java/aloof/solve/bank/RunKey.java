@@ -28,7 +28,7 @@ record RunKey(long run, Seal seal, LongSupplier random) {
   /** No batch's values take more than a message. */
   private static final int MOST_BYTES = Network.MAX_MESSAGE_BYTES;
 
-  Sealed closeWhole(List<double[]> points) {
+  Sealed close(List<double[]> points) {
     byte[] values = deflated(Codec.points(points));
     return Sealed.newBuilder()
         .setCount(points.size())
