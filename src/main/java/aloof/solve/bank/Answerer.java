@@ -146,7 +146,7 @@ final class Answerer {
     Iterator<double[]> lists =
         (kind.exhaustive
                 ? ring.exact(queries)
-                : ring.probe(queries, search, kind.first, kind.sections).lists())
+                : ring.probe(queries, search, kind::first, kind.sections).lists())
             .iterator();
     for (Opened one : alike) {
       int limit =

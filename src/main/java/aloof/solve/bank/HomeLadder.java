@@ -75,6 +75,9 @@ final class HomeLadder {
    */
   private static final int MOST_DOUBTFUL = 128;
 
+  private static final double VERY_LOOSE = 0.85;
+
+  /** A full list's probes are no good for proofs if a tenth of the searches leave less of them. */
   private static final double LOOSE = 0.95;
 
   private final BankView view;
@@ -170,7 +173,7 @@ final class HomeLadder {
     double share = Math.min(TRUSTED, median);
     return unsearched.reversed().stream()
         .filter(one -> share * one.bound <= floor)
-        .limit(median < LOOSE ? Long.MAX_VALUE : Math.max(0, MOST_DOUBTFUL - searched))
+        .limit(median < VERY_LOOSE ? Long.MAX_VALUE : Math.max(0, MOST_DOUBTFUL - searched))
         .toList();
   }
 
@@ -191,7 +194,9 @@ final class HomeLadder {
   private void pass(double floor, double[] widths) {
     int sections = ring.size();
     if (inflow.rest() >= floor) {
-      int beam = (int) Math.clamp(widths[0] / Math.sqrt(sections), LEAST_BEAM, MOST_BEAM);
+      // A day's shards hand over little in all, so a large bank rather takes it in one lift.
+      int sharing = lasting ? sections : Math.min(sections, HomeBounds.NEAR_SECTIONS);
+      int beam = (int) Math.clamp(widths[0] / Math.sqrt(sharing), LEAST_BEAM, MOST_BEAM);
       view.timed("a lift to " + (float) floor, beam, () -> inflow.lift(floor, beam, cells()));
       widths[0] *= WIDENING;
     }
@@ -290,7 +295,7 @@ final class HomeLadder {
         ring.probe(
             Lists.transform(records, Contender::query),
             view.search().probing(cells).setOwn(true),
-            ring.anywhere(),
+            ring::anywhere,
             sections);
     double[][] nearest = new double[records.size()][];
     for (int r = 0; r < records.size(); r++) {

@@ -32,6 +32,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -45,7 +46,7 @@ final class Ring {
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** A large bank's searches go in parts of this size, so that the tree's levels work at once. */
-  private static final int PART = 4096;
+  private static final int PART = 2048;
 
   /** The tree goes around a dead or silent node by itself. This is for whatever it can't see. */
   private static final Duration UNFIT_WAIT = Duration.ofSeconds(10);
@@ -294,13 +295,19 @@ final class Ring {
         .allMatch(node -> view.machines().isUp(node) && !view.machines().isSlow(node));
   }
 
-  /** Probes so many sections from one on, as far as they answer in time. */
-  Found probe(List<Search.Query> queries, SearchKind.Builder kind, int first, int count) {
+  /**
+   * Probes so many sections from one on, as far as they answer in time. Each part asks for its
+   * first.
+   */
+  Found probe(List<Search.Query> queries, SearchKind.Builder kind, IntSupplier first, int count) {
     return search(
         queries,
         kind,
         step ->
-            within(view.shards().header(step).build(), count < size() ? first : anywhere(), count));
+            within(
+                view.shards().header(step).build(),
+                count < size() ? first.getAsInt() : anywhere(),
+                count));
   }
 
   /** Each query's nearest k + 1 squares within its radius, over all partitions. */

@@ -43,6 +43,11 @@ final class Broker {
   /** Fewer banks than this may all give k distances. */
   private static final int MANY_BANKS = 8;
 
+  /**
+   * No wave of a day waits for a batch that settles the surroundings of one candidate in so many.
+   */
+  private static final int RARE = 32;
+
   /** All that the hub knows of a candidate. */
   static final class Known {
     /** Bounds on its nearest squares at home and on the route so far, each record once. */
@@ -243,7 +248,9 @@ final class Broker {
         ask(
             inquiry.setExhaustive(first.exact),
             route.stretch(0, toAll || first.exact ? 1 : first.probed));
-    if (covers) {
+    if (!claims.serveAgain() && RARE * all.size() < known.size()) {
+      proving.addAll(made);
+    } else if (covers) {
       // A wave's report counts the centers.
       made.forEach(scheduler::join);
     } else {

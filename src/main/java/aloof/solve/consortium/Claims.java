@@ -34,6 +34,10 @@ final class Claims {
     handles = new Handles(scheduler);
   }
 
+  boolean serveAgain() {
+    return Reuse.servesAgain(question);
+  }
+
   /** Names a candidate to the other banks, which learn neither its bank nor its token. */
   long handle(Broker.Known one) {
     one.handle = one.handle == 0 ? handles.of(count.getAndIncrement()) : one.handle;

@@ -48,6 +48,9 @@ final class Sizer {
 
   private static final double MOST_HASTE = 8;
 
+  /** Cut-offs move by about 1% a day. A guide over one costs a wave, and one under it little. */
+  private static final double UNDER_USUAL = 0.98;
+
   /** The round after a first wave that a like day has guided, which does the work of two. */
   static final int AFTER_USUAL = 2;
 
@@ -108,8 +111,10 @@ final class Sizer {
     if (like.list().size() == question.getTop()) {
       usual = Optional.of(like);
       rise =
-          Math.pow(
-              (double) listable / (double) Math.max(1, like.recordsInWindow()), 1.0 / Level.POWER);
+          UNDER_USUAL
+              * Math.pow(
+                  (double) listable / (double) Math.max(1, like.recordsInWindow()),
+                  1.0 / Level.POWER);
     }
   }
 
