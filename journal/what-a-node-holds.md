@@ -5,7 +5,7 @@
 [Fifty banks in waves](fifty-banks-in-waves.md), on machines of one core and 4 GiB, left three puzzles. A node's own memory grew from 1.4 to 1.8 GB, and then all paged. Help for a slow node made the longest tail.
 And 6 s passed before a run's first wave, where the limit is about 1. **The first was the collector's rule, and the other two were one bug.**
 
-Nothing here ran under a limit on memory. So the sizes are measured, and the paging is known only from that trial.
+Nothing on the one host ran under a limit on memory. So the sizes are measured there, and the paging is known only from trials on machines.
 
 ## The heap
 
@@ -45,16 +45,33 @@ The gateway remembers its laggards from the last night, and asked for help befor
 |---|---|
 | The own index always counts | The bug |
 | Together they may take 44% of the memory, not half | On night 3 the own took about 34%. By their reads, helpers at 40% had under 500 major faults, at 43% about 10,000, and at 45% or more 18,000 to 83,000. The smaller heap should move that edge by 4 points |
-| No help for a laggard until the bank has opened | All banks wait for that |
+| No help for a laggard until the bank has opened, [since replaced](#on-500-machines) | All banks wait for that |
 | A run helps a tenth of a bank at most, not a third | With a node of the bank of 40 lost, ever other nodes became the slowest, and 16 were helped. Its wave of 38 s came then, on heaps of 1.8 GB |
 
 Tests show the first and the third. None was timed by itself.
-**So in banks of three or four such machines, a slow node keeps its exact searches, and sets the pace of all.** The smaller heap may have made room in a bank of four, but the edge is steep, and we couldn't measure it.
+**So in a bank of three such machines, a slow node keeps its exact searches, and sets the pace of all.** We expected the same in banks of four, but on the machines their second indexes just fitted.
 
 What is left of the opening, on the node of 20 million when the run comes at once after its load: 0.41 CPU seconds for the index, 0.26 of them to add the day, and 0.34 for the check of the proofs.
 A bank that ends its load 2 s before the last has added the day by then.
 
 We didn't lock the index in memory. A build's heap beside it and a loader would then exceed 4 GiB, and the kernel would kill the node.
+
+## On 500 machines
+
+With those changes, at `b0ec7467`, in banks of 221 down to 4, after a first load and its builds. Each is half; 90%; the most, of single nights.
+
+| | Anonymous MB of a machine, with its loader's 330 or so | Major faults |
+|---|---|---|
+| Night 2 | 1,374; 1,482; 1,583 | 34; 539; 65,569 |
+| Night 3 | 1,473; 1,524; 1,591 | 43; 260; 18,610 |
+
+The last trial had about 1,750 with a loader on night 3, and 2,150 on night 5, on the three machines that we looked at. But help still did harm, in two ways that we had missed:
+
+- The bank of 221 asked for help for 20 nodes as soon as it had opened. So the helpers opened their second indexes during the check of the proofs, which all banks wait for too, and which then took 3.5 s. A node's exact searches took about 2 s in all.
+  **Now help is asked for only once a laggard has delayed the run's exact searches by what help costs,** which is put at a quarter of a stand-in's build.
+- A dozen of its nodes read 0.8 to 1 GB, as for two second indexes. Each of a night's lists granted room by itself, which we take for the cause. Runs that overlap now share the count.
+
+Neither was timed. A cold run of night 3 still paged, with 135,000 major faults on the median node and up to 1.8 GB of its own. On the two nodes that we looked at, most came late, while the day's list scored all that had left before, and not after the build.
 
 ## Failures, on real processes
 
