@@ -242,6 +242,7 @@ Their deleter, a model, lists these for a second reading. A ported test keeps it
 | `SealingTest`: values in the open in `News` and `Measure` | No message to a bank has a field for them now, which `PrivacyPageTest` checks. Unsealed bytes in an inquiry still fail the run. The scores' cases tamper with inquiries |
 | `GatewayTest`: a bug is reported | The same test, with a malformed token for the bug |
 | `TrafficRecordTest`, `LostEntriesTest`, `CheckerTest`, `BorderWatch`, `TrafficRules`, `VoucherWatch` | The same checks on batches and inquiries. `BorderWatch` now looks for fingerprints in the waves' bounds too, which it had not. No message claims that a record is known, so that check is gone |
+| `ManyNeighborsTest` | The same test. Its probes find nothing, where a plan declined them |
 | `CutsTest` | `SpreadTest` and `LastingCutsTest`. A fork goes around a peer that it can't reach, so the gateway keeps no count of cuts |
 | `PassesTest` | A gateway has no passes of its own. `WaveFaultsTest` has hubs that reach a gateway before its `Begin` |
 | `DescentTest` | `WaveOrdersTest` and `DayWavesTest` for the first level, and `SolverNightsTest` and `HomeFloorTest` for what lots let out. Its floors and turns have no counterpart |

@@ -103,7 +103,7 @@ public class IndexPropertiesTest {
     for (List<Search.Query> queries : List.of(wide, tight)) {
       var how = new Search.Probe(1 + random.nextInt(8), random.nextBoolean());
       double[][] probed =
-          search.near(queries, k + 1, how, false).stream()
+          search.near(queries, k + 1, how).stream()
               .map(Search.Neighbor::squares)
               .toArray(double[][]::new);
       List<List<Search.Neighbor>> exact = search.exact(queries, k + 1);

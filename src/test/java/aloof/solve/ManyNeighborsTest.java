@@ -13,6 +13,7 @@ import aloof.model.Squares;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,7 +33,9 @@ class ManyNeighborsTest {
     List<LiveRows> pieces = List.of(IndexPropertiesTest.thinned(piece, new SplittableRandom(k)));
     Collection<double[]> live = IndexPropertiesTest.live(pieces, scales).values();
     Index index = Index.build(scales, pieces, SCHEDULER);
-    Climber climber = new Climber(index, k, (_, _, _) -> false, SCHEDULER);
+    Climber.Plan noProbe =
+        (some, _, _) -> Arrays.stream(some).mapToDouble(_ -> Double.POSITIVE_INFINITY).toArray();
+    Climber climber = new Climber(index, k, noProbe, SCHEDULER);
     List<Long> items = new ArrayList<>();
     while (climber.rest() >= 0) {
       for (long item : climber.climb(0, 0, 4096)) {

@@ -38,7 +38,7 @@ class ProbeTest {
             .mapToObj(ref -> new Search.Query(index.point(ref), Double.POSITIVE_INFINITY))
             .toList();
     Search search = new Search(index, scheduler);
-    var bounds = search.near(queries, K, new Search.Probe(4, false), false);
+    var bounds = search.near(queries, K, new Search.Probe(4, false));
     List<List<Search.Neighbor>> truth = search.exact(queries, K);
     double sum = 0;
     for (int q = 0; q < bounds.size(); q++) {

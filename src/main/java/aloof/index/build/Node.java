@@ -53,15 +53,12 @@ record Node(float[] center, double @Nullable [] anchor, List<Node> children, int
 
   /**
    * A fork follows its cells, or it would come to cut through the groups that arrive. But only in
-   * long steps, since {@link Detours} can miss a row whose way has changed.
+   * long steps, so that few rows' ways through the tree change.
    */
   private float[] centerFor(List<Node> nodes) {
     float[] mean = mean(nodes);
     double spread = nodes.stream().mapToDouble(node -> square(node.center, center)).sum();
-    return square(mean, center)
-            > Double.parseDouble(System.getProperty("lloyd", "0.1")) * spread / nodes.size()
-        ? mean
-        : center;
+    return square(mean, center) > 0.1 * spread / nodes.size() ? mean : center;
   }
 
   private static double square(float[] a, float[] b) {

@@ -18,18 +18,12 @@ public final class Climber {
   /** A rung's name, its records so far, and the CPU time spent on reaching it. */
   public record Tally(String name, long settled, long open, long nanos) {}
 
-  /** Says which records are worth a probe. Probe 0 is of the near cells, and 1 of many more. */
+  /** Says where the probes are made. */
   public interface Plan {
-    Plan EVERY_PROBE = (_, _, _) -> true;
-
-    boolean takes(int probe, double bound, double floor);
-
-    default void observe(int probe, double before, double after, double floor) {}
+    Plan EVERY_PROBE = (items, _, here) -> here.apply(items);
 
     /** The bounds from a probe for some items. It may find some elsewhere than {@code here}. */
-    default double[] probe(long[] items, int cells, Function<long[], double[]> here) {
-      return here.apply(items);
-    }
+    double[] probe(long[] items, int cells, Function<long[], double[]> here);
   }
 
   /** Gives new bounds to some items from the rung below, which are in slot order. */
@@ -283,11 +277,6 @@ public final class Climber {
     return everyRung().mapToDouble(rung -> rung.waiting.best()).max().orElseThrow();
   }
 
-  /** How many at or over the floor have got as far as their own cell's bound. */
-  public long near(double floor) {
-    return rungs.reversed().stream().limit(3).mapToLong(rung -> rung.waiting.count(floor)).sum();
-  }
-
   public List<Tally> tallies() {
     return everyRung().map(Rung::tally).toList();
   }
@@ -295,25 +284,11 @@ public final class Climber {
   private Step byProbe(int probe) {
     return (items, floor) -> {
       Ranking result = new Ranking();
-      long[] chosen = new long[items.length];
-      int count = 0;
-      for (long item : items) {
-        if (plan.takes(probe, Ranked.bound(item), floor)) {
-          chosen[count++] = item;
-        } else {
-          result.add(Ranked.bound(item), Ranked.number(item));
-        }
-      }
       int cells = probeCells(probe, k);
       double[] bounds =
-          plan.probe(
-              Arrays.copyOf(chosen, count),
-              cells,
-              some -> probes.probe(some, cells, floor, probe == 1));
-      for (int i = 0; i < count; i++) {
-
-        plan.observe(probe, Ranked.bound(chosen[i]), bounds[i], floor);
-        result.add(Math.min(Ranked.bound(chosen[i]), bounds[i]), Ranked.number(chosen[i]));
+          plan.probe(items, cells, some -> probes.probe(some, cells, floor, probe == 1));
+      for (int i = 0; i < items.length; i++) {
+        result.add(Math.min(Ranked.bound(items[i]), bounds[i]), Ranked.number(items[i]));
       }
       return List.of(result);
     };

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -95,18 +94,6 @@ public final class Covers {
   /** Infinite unless the record is at a center. */
   public synchronized double asCenter(int ref) {
     return centers.getOrDefault(ref, Double.POSITIVE_INFINITY);
-  }
-
-  /** The points of up to this many seated records. */
-  public List<double[]> sample(int count) {
-    int[] refs;
-    synchronized (this) {
-      refs = places.keys().toArray();
-    }
-    Arrays.sort(refs);
-    int size = Math.min(count, refs.length);
-    return index.points(
-        IntStream.range(0, size).map(i -> refs[(int) ((long) i * refs.length / size)]).toArray());
   }
 
   /** The best seat for a point with these neighbors. */

@@ -4,7 +4,6 @@ import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.index.build.Base;
 import aloof.index.build.Blocks;
-import aloof.index.build.Detours;
 import aloof.index.build.Expiring;
 import aloof.index.build.Revision;
 import aloof.index.build.RowRefs;
@@ -46,7 +45,6 @@ public final class Index {
   final BitSet live;
 
   final Cells cells;
-  final Detours.Widths widths = new Detours.Widths();
   final Supplier<Stretches> stretches = Suppliers.memoize(() -> new Stretches(this));
   final Splitter splitter;
 

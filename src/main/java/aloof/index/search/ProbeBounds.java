@@ -20,14 +20,14 @@ final class ProbeBounds {
     index = selection.index;
     this.k = k;
 
-    prober = new Prober(selection.neighbors, false, scheduler);
+    prober = new Prober(selection.neighbors, scheduler);
   }
 
   /**
    * Bounds for some {@link Ranked} items that number slots.
    *
    * @param last whether a near miss of the floor is worth reading its neighbors, which costs a
-   *     tenth of what its region would do next
+   *     tenth of the next rung
    */
   double[] probe(long[] items, int cells, double floor, boolean last) {
     List<Integer> refs =

@@ -2,7 +2,6 @@ package aloof.index.search;
 
 import static aloof.kernel.Kernel.GROUP;
 
-import aloof.index.build.Detours;
 import aloof.index.build.Fringe;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
@@ -58,14 +57,10 @@ final class Prober {
   private final Scheduler scheduler;
   private final Stretches stretches;
 
-  private final boolean members;
-
   /** See {@link Work}. */
   final LongAdder work = new LongAdder();
 
-  /** {@code members} is for the rest of the queries' tight groups, within a small radius. */
-  Prober(Index index, boolean members, Scheduler scheduler) {
-    this.members = members;
+  Prober(Index index, Scheduler scheduler) {
     this.index = index;
     this.scheduler = scheduler;
     stretches = index.stretches.get();
@@ -77,10 +72,9 @@ final class Prober {
    * @param cells about how many cells' worth of rows to look at
    */
   void probe(List<double[]> points, double[] radii, int k, int cells, Receiver receiver) {
-    // A tight group's rows are found by the planes beside them, and a probe of all cells misses
-    // none.
+    // A probe of all cells misses none.
     Split split =
-        members || cells >= index.shape.leaves()
+        cells >= index.shape.leaves()
             ? null
             : index.splitter.get(index, (long) cells * radii.length, scheduler);
     int most = batch(index, k, stretches.wanted(cells));
@@ -178,23 +172,19 @@ final class Prober {
       kinds = new int[radii.length];
       trials = new Nearest[radii.length];
       // Waves only shrink the radii.
-      int[] sizes = members ? new int[] {stretches.wanted(cells)} : stretches.waves(cells);
+      int[] sizes = stretches.waves(cells);
       waves = sizes.length;
       int[][] nowhere = new int[waves][0];
       deal(
           radii.length,
           QUERIES,
-          () -> {
-            Detours detours = new Detours(index.base().tree(), index.widths);
-            return q -> {
-              queries.set(q, points.get(q));
-              nearest[q] = new Nearest(k, radii[q]);
-              routes[q] = members ? new int[][] {beside(detours, q, radii[q])} : nowhere;
-            };
-          });
-      work.add(members ? Work.DESCENT * radii.length : 0);
-      int[] tame =
-          IntStream.range(0, members ? 0 : radii.length).filter(q -> !queries.isWild(q)).toArray();
+          () ->
+              q -> {
+                queries.set(q, points.get(q));
+                nearest[q] = new Nearest(k, radii[q]);
+                routes[q] = nowhere;
+              });
+      int[] tame = IntStream.range(0, radii.length).filter(q -> !queries.isWild(q)).toArray();
       int[] chosen = split == null ? tame : probeFringe(split, tame);
       deal(
           Math.ceilDiv(chosen.length, GROUP),
@@ -248,15 +238,6 @@ final class Prober {
               work.add(probe.takeWork());
             };
           });
-    }
-
-    /** An offset's share in any one direction is rarely over three times the usual. */
-    private int[] beside(Detours detours, int q, double radius) {
-      if (queries.isWild(q)) {
-        return new int[0];
-      }
-      float limit = (float) (radius * radius * Math.min(1, 9.0 / index.layout.features()));
-      return stretches.of(detours.cells(queries.rows, q * index.layout.stride(), cells, limit));
     }
 
     void run(Receiver receiver) {

@@ -66,14 +66,6 @@ public final class Ranking {
     return (long) Long.BYTES * items.length;
   }
 
-  int count(double floor) {
-    int count = 0;
-    for (int i = 0; i < size; i++) {
-      count += bound(items[i]) >= floor ? 1 : 0;
-    }
-    return count;
-  }
-
   /** The highest bound, or -1 if there is none. */
   public double best() {
     long best = -1;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +54,6 @@ public final class Search {
   /** The index's bounds on distances are rarely looser than this. */
   static final double LOOSENESS = 1.012;
 
-  /** A group is very tight within one part in this many of the search's radius. */
-  private static final int TIGHT = 4;
-
   private final Index index;
   private final Scheduler scheduler;
   private final int stride;
@@ -88,31 +84,23 @@ public final class Search {
     return batch + 32L * k * queries;
   }
 
-  /**
-   * For each query, up to k records within its radius that a probe finds, nearest first.
-   *
-   * @param members whether they are the rest of a tight group, which lies in very few cells
-   */
-  public List<List<Neighbor>> near(List<Query> queries, int k, Probe how, boolean members) {
-    double slack = how.measured || members ? LOOSENESS : 1;
+  /** For each query, up to k records within its radius that a probe finds, nearest first. */
+  public List<List<Neighbor>> near(List<Query> queries, int k, Probe how) {
+    double slack = how.measured ? LOOSENESS : 1;
     double[] radii = new double[queries.size()];
     Arrays.setAll(radii, q -> index.shape.frame().length(queries.get(q).square) * slack);
     Witnesses[] near = new Witnesses[radii.length];
-    Prober prober = new Prober(index, members, scheduler);
+    Prober prober = new Prober(index, scheduler);
     prober.probe(
         Lists.transform(queries, Query::point), radii, k, how.cells, (q, some) -> near[q] = some);
     work.add(prober.work.sum());
-    // Only in a very tight group do the index's margins matter enough to read the disk.
-    IntPredicate measured =
-        q ->
-            how.measured || (members && near[q].isWithin(Math.sqrt(queries.get(q).square) / TIGHT));
     return answer(
         near.length,
-        q -> measured.test(q) ? near[q].expect(index) : 0,
+        q -> how.measured ? near[q].expect(index) : 0,
         q -> {
           Query query = queries.get(q);
           List<Neighbor> all =
-              measured.test(q) ? near[q].measure(index, query.point) : near[q].neighbors();
+              how.measured ? near[q].measure(index, query.point) : near[q].neighbors();
           all.removeIf(one -> one.square > query.square);
           return nearest(all, k);
         });
@@ -172,7 +160,7 @@ public final class Search {
   public List<Neighbor> exactAfterProbe(double[] point, int k) {
     Probe probe = new Probe(Climber.probeCells(1, k), true);
     List<Neighbor> near =
-        near(List.of(new Query(point, Double.POSITIVE_INFINITY)), k, probe, false).getFirst();
+        near(List.of(new Query(point, Double.POSITIVE_INFINITY)), k, probe).getFirst();
     double square = Squares.radius(Neighbor.squares(near), k);
     return exact(List.of(new Query(point, square)), k).getFirst();
   }

@@ -51,21 +51,6 @@ final class Stretches {
     return firsts[cell];
   }
 
-  /** All of some cells' stretches. */
-  int[] of(int[] some) {
-    int count = 0;
-    for (int cell : some) {
-      count += firsts[cell + 1] - firsts[cell];
-    }
-    int[] all = new int[count];
-    for (int cell : some) {
-      for (int stretch = firsts[cell]; stretch < firsts[cell + 1]; stretch++) {
-        all[--count] = stretch;
-      }
-    }
-    return all;
-  }
-
   int cell(int stretch) {
     return cellOf[stretch];
   }

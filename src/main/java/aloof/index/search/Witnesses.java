@@ -31,15 +31,6 @@ final class Witnesses {
     return new Witnesses(items);
   }
 
-  /** Whether at least half of them are. */
-  boolean isWithin(double distance) {
-    return items.length > 0 && Ranked.bound(items[(items.length - 1) / 2]) <= distance;
-  }
-
-  int size() {
-    return items.length;
-  }
-
   /** The same records without the index's margins, at one stored read each. */
   Witnesses measured(Index index, double[] point) {
     expect(index);

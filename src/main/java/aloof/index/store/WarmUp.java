@@ -138,13 +138,13 @@ final class WarmUp {
     List<Search.Query> unbounded =
         Lists.transform(
             queries, query -> new Search.Query(query.point(), Double.POSITIVE_INFINITY));
-    search.near(unbounded, K + 1, new Search.Probe(8, false), false);
-    search.near(queries, K + 1, new Search.Probe(8, true), false);
+    search.near(unbounded, K + 1, new Search.Probe(8, false));
+    search.near(queries, K + 1, new Search.Probe(8, true));
     search.exact(queries, K + 1);
     // Pooling leaves radii that hold next to nothing on one node, which takes other loops.
     List<Search.Query> tight =
         Lists.transform(queries, query -> new Search.Query(query.point(), query.square() / 2));
-    search.near(tight, K + 1, new Search.Probe(4, true), true);
+    search.near(tight, K + 1, new Search.Probe(4, true));
     search.exact(tight, K + 1);
   }
 }

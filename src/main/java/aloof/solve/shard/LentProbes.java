@@ -99,11 +99,6 @@ final class LentProbes implements Climber.Plan {
         : ShardReply.newBuilder().putWaits(own, nanos / 1000);
   }
 
-  @Override
-  public boolean takes(int probe, double bound, double floor) {
-    return true;
-  }
-
   /** The items are in the order of their cells, so equal runs of them keep each batch dense. */
   @Override
   public double[] probe(long[] items, int cells, Function<long[], double[]> here) {

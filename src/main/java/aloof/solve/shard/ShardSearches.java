@@ -131,9 +131,7 @@ final class ShardSearches {
   private List<List<Search.Neighbor>> find(
       List<Search.Query> queries, int most, Search.Probe probe) {
     Search search = new Search(index, scheduler);
-    return probe.cells() == 0
-        ? search.exact(queries, most)
-        : search.near(queries, most, probe, false);
+    return probe.cells() == 0 ? search.exact(queries, most) : search.near(queries, most, probe);
   }
 
   private List<Answer> prove(SearchKind kind, List<Ask> asks) {

@@ -97,7 +97,7 @@ class CrowdedCellsTest {
             .mapToObj(ref -> new Search.Query(index.point(ref), Double.POSITIVE_INFINITY))
             .toList();
     Witnesses[] found = new Witnesses[queries.size()];
-    new Prober(index, false, SCHEDULER)
+    new Prober(index, SCHEDULER)
         .probe(
             Lists.transform(queries, Search.Query::point),
             queries.stream().mapToDouble(Search.Query::square).toArray(),

@@ -124,7 +124,7 @@ public class FringeTest {
     }
     Search search = new Search(index, SCHEDULER);
     var exact = search.exact(queries, k);
-    var probed = search.near(queries, k, new Search.Probe(4, true), false);
+    var probed = search.near(queries, k, new Search.Probe(4, true));
     int found = 0;
     for (int q = 0; q < queries.size(); q++) {
       assertArrayEquals(expected.get(q), Search.Neighbor.squares(exact.get(q)));

@@ -154,7 +154,7 @@ public final class ProfiledNode {
   private List<Search.Query> mostIsolated(List<Search.Query> queries, int cells, int count) {
     double[] sums =
         new Search(index, scheduler)
-            .near(queries, 3, new Search.Probe(cells, false), false).stream()
+            .near(queries, 3, new Search.Probe(cells, false)).stream()
                 .mapToDouble(near -> Arrays.stream(Search.Neighbor.squares(near)).sum())
                 .toArray();
     return IntStream.range(0, sums.length)

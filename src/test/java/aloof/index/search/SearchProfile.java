@@ -63,20 +63,14 @@ public final class SearchProfile {
             "probe of " + cells,
             unbounded(10_000, 2000),
             batch,
-            some -> squares(search.near(some, K, how, false)));
+            some -> squares(search.near(some, K, how)));
       }
     }
     time(
         "near, 8 cells",
         home,
         100,
-        some -> squares(search.near(some, K, new Search.Probe(8, true), false)));
-    List<Query> tight = within(day, near, K - 1, 0.1);
-    time(
-        "members",
-        tight,
-        1536,
-        some -> squares(search.near(some, K, new Search.Probe(4, true), true)));
+        some -> squares(search.near(some, K, new Search.Probe(8, true))));
     Selection newest = node.newestDay();
     double radius = Math.sqrt(Quantiles.median().compute(Lists.transform(pooled, Query::square)));
     time(

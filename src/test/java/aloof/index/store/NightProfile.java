@@ -185,7 +185,7 @@ public final class NightProfile implements IndexedNode {
     for (List<Search.Query> batch : Lists.partition(queries, CANDIDATES / 2)) {
       time(
           "probes",
-          () -> new Search(index, scheduler).near(batch, K + 1, new Search.Probe(8, true), false));
+          () -> new Search(index, scheduler).near(batch, K + 1, new Search.Probe(8, true)));
       time("exact", () -> new Search(index, scheduler).exact(batch, K + 1));
     }
     time("last climb", () -> climb(climber, cutoff, Integer.MAX_VALUE));

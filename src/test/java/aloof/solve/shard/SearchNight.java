@@ -93,8 +93,7 @@ public final class SearchNight {
                 .near(
                     Lists.transform(node.isolated, at -> new Query(at, Double.POSITIVE_INFINITY)),
                     K,
-                    new Search.Probe(32, false),
-                    false),
+                    new Search.Probe(32, false)),
             Neighbor::squares);
     var climber =
         new Climber(node.newestDay(), proofs().covers(), K, Climber.Plan.EVERY_PROBE, scheduler);
