@@ -24,7 +24,8 @@ public final class InWaves {
           new Edit("solve/bank/Laggards.java", "LEAST_MICROS = 50_000", "LEAST_MICROS = 1"),
           new Edit("solve/bank/Laggards.java", "CREDIT_MICROS = 500_000", "CREDIT_MICROS = 1"),
           new Edit("solve/bank/HomeLadder.java", "LEAST_BEAM = 64", "LEAST_BEAM = 2"),
-          new Edit("solve/bank/Ring.java", "PART = 4096", "PART = 7"),
+          new Edit("solve/bank/Ring.java", "PART = 2048", "PART = 7"),
+          new Edit("solve/bank/Reserves.java", "A_BUILD = 4", "A_BUILD = 1_000_000"),
           new Edit("solve/protocol/Candidates.java", "1, 1 << 28", "1, 16"),
           new Edit("solve/bank/Cascade.java", "FEW = 64", "FEW = 2"),
           new Edit("solve/protocol/Codec.java", "MAX_BATCH = 32_768", "MAX_BATCH = 48"));
