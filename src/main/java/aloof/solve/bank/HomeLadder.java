@@ -3,7 +3,6 @@ package aloof.solve.bank;
 import aloof.index.search.Climber;
 import aloof.index.search.Ranking;
 import aloof.index.search.Search;
-import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Adoption;
@@ -358,19 +357,13 @@ final class HomeLadder {
 
   /** Each record's nearest k within a squared radius, without itself. */
   private List<double[]> exact(List<Contender> records, ToDoubleFunction<Contender> square) {
-    List<double[]> lists = new ArrayList<>();
-    if (!records.isEmpty()) {
-      List<Search.Query> queries =
-          Lists.transform(records, one -> new Search.Query(one.point, square.applyAsDouble(one)));
-      view.timed("an exact search", records.size(), () -> lists.addAll(ring.exact(queries)));
-      Predicate<RecordId> findsItself =
-          view.neighborsAmong(Lists.transform(records, one -> one.id));
-      for (int r = 0; r < records.size(); r++) {
-        double[] list =
-            findsItself.test(records.get(r).id) ? Squares.withoutSelf(lists.get(r)) : lists.get(r);
-        lists.set(r, Squares.within(list, Double.POSITIVE_INFINITY, k));
-      }
+    if (records.isEmpty()) {
+      return List.of();
     }
-    return lists;
+    List<double[]> lists = new ArrayList<>();
+    List<Search.Query> queries =
+        Lists.transform(records, one -> new Search.Query(one.point, square.applyAsDouble(one)));
+    view.timed("an exact search", records.size(), () -> lists.addAll(ring.exact(queries)));
+    return view.withoutSelves(Lists.transform(records, one -> one.id), lists);
   }
 }
