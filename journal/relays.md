@@ -20,7 +20,7 @@ A bank's n first holders form ⌈√n⌉ groups. A keeper hands each group's sli
 
 In the simulation, each machine loads 3,000 rows, at a random time within 3 s:
 
-| Machines | Slices' calls: direct; relayed | The most at one machine | Its peers, counted | A load's ms, half and the last: direct; relayed |
+| Machines | Slices' calls: direct; relayed | The most at one machine | Its peers, reckoned | A load's ms, half and the last: direct; relayed |
 |---|---|---|---|---|
 | 74 | 5,254; 4,451 | 74; 64 | 70; about 20 | 86 and 576; 371 and 908 |
 | 111 | 11,988; 8,259 | 111; 78 | 107; about 25 | 70 and 485; 392 and 1,026 |
@@ -42,7 +42,9 @@ The last load ends about as late as before, since it is that machine's own. The 
 **The price is a third crossing of the bytes,** 31 MB for each machine. We forced relays on four real nodes, where half of the hops stay on their machine: a node took 0.82 CPU seconds in place of 0.63, in one night each.
 With tunnels we reckon 0.35 s, against 0.07 s for the calls saved. [Packed bundles](packed-bundles.md) win about as much back.
 
-The simulation's banks are too small for relays. With the thresholds taken out, and all bundles packed, 120 seeds of storms passed. So did 45 of the build as it is.
+The simulation's banks are too small for relays. With the thresholds taken out, and all bundles packed, 120 seeds of storms passed. So did 165 of the builds as they are.
+
+[On machines](packed-bundles.md#on-machines), a bank of 221 then loaded in 6.3 and 8.2 s, with no failed load. It wasn't run without relays.
 
 ## Options that lost
 
