@@ -43,7 +43,11 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
 
   private void note(List<Claim> made, Sealed batch) {
     for (int c = 0; c < made.size(); c++) {
-      rings.put(made.get(c).getHandle(), Doubles.asList(Rings.of(made.get(c))));
+      // A candidate is shown under its handle without rings, and that may be sent after its proof.
+      rings.merge(
+          made.get(c).getHandle(),
+          Doubles.asList(Rings.of(made.get(c))),
+          (old, now) -> now.isEmpty() ? old : now);
       byHandle.put(made.get(c).getHandle(), sealed.open(batch).get(c));
     }
   }
