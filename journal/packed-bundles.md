@@ -33,13 +33,13 @@ Four nodes with 888 partitions, each on a core with its loader, and a million st
 
 One-core virtual machines with 25 million `payments` each, among 500, with these changes but the last and with [relays](relays.md). Each figure is one night.
 
-| Half; 90%; the last, s | Earlier trials | Night 2 | Night 3 |
-|---|---|---|---|
-| The bank of 221 | 11.3; 15.1; 23.6, [on a much older build](a-bank-of-222.md) | 4.9; 5.6; 6.3 | 5.5; 6.5; 8.2 |
-| A bank of 40 | 4.6; 5.4; 7.3 | 2.8; 3.2; 4.0 | 2.5; 3.1; 3.6 |
-| Forty banks of 4, which send pieces | | 2.8; 3.4; 5.4 | 3.0; 3.7; 4.0 |
+| Half; 90%; the last, s | Earlier trials | Night 2 | Night 3 | Night 5 | The peak |
+|---|---|---|---|---|---|
+| The bank of 221 | 11.3; 15.1; 23.6, [on a much older build](a-bank-of-222.md) | 4.9; 5.6; 6.3 | 5.5; 6.5; 8.2 | 4.5; 5.1; 6.1 | 9.9; 12.4; 15.0 |
+| A bank of 40 | 4.6; 5.4; 7.3 | 2.8; 3.2; 4.0 | 2.5; 3.1; 3.6 | 2.8; 3.7; 4.1 | 6.4; 7.5; 8.5 |
+| Forty banks of 4, which send pieces | | 2.8; 3.4; 5.4 | 3.0; 3.7; 4.0 | 3.2; 3.8; 4.4 | 5.6; 6.8; 8.8 |
 
-The machines differ between trials, and the first row has many other changes. **The largest bank still misses its 5 s. It never ran without relays on this build, so we don't know what they gain.**
+The machines differ between trials, and the first row has many other changes. **The largest bank still misses its 5 s, and its 12 at the peak. It never ran without relays on this build, so we don't know what they gain.**
 The limit is about 2 s. Night 2's counters and profiles show what the large bank adds to the bank of 40:
 
 - **Half a second at the start.** Its machines were 59% idle in the first second, against 14%, while the members answered 221 loaders at once.

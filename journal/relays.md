@@ -44,7 +44,7 @@ With tunnels we reckon 0.35 s, against 0.07 s for the calls saved. [Packed bundl
 
 The simulation's banks are too small for relays. With the thresholds taken out, and all bundles packed, 120 seeds of storms passed. So did 165 of the builds as they are.
 
-[On machines](packed-bundles.md#on-machines), a bank of 221 then loaded in 6.3 and 8.2 s, with no failed load. It wasn't run without relays.
+[On machines](packed-bundles.md#on-machines), a bank of 221 then loaded in 6.1 to 8.2 s, with no failed load. It wasn't run without relays.
 
 ## Options that lost
 
