@@ -42,9 +42,29 @@ Later, in turn on a busier host: **banks that keep step took 42.5 and 38.3 s, an
 ## What was built
 
 - **A probe's distances** keep 12 bits of their mantissa, rounded up, and travel as the rise over the one before. That is about one byte in place of four, also within a bank, and adds under 0.025% to a bound. Rounding again changes nothing, so the loss doesn't grow in a tree.
-- **Each bank goes at its own pace** through the two waves that a like day guides. Its own list's level comes from its own verdicts, and the shared one from the like day. If that guide is far too low, a large bank sends about a third more than it did then, and no more. Any sign of groups, a limit or a doubt puts all back in step.
+- **Each bank goes at its own pace** through the two waves that a like day guides. Its levels come from its own verdicts, and the like day only holds records back. Any sign of groups, a limit or a doubt puts all back in step.
   The credit is each bank's own, and is unchanged.
 - **A last wave's few candidates** on different rungs start again together, in one trip. It was not timed.
+
+## After a night on 500 machines
+
+These followed [its log](the-full-target.md), and none was timed by itself.
+
+| Seen | Change |
+|---|---|
+| The bank of 221 took 1.5 s to probe 64 nodes for 18,670 records, since all went to the same 64 | Each part of 2,048 begins elsewhere |
+| Its first count took two lifts and 8.6 s | A day's first lift is as wide as in a bank of 16 |
+| One bank of 4 searched exactly for 2,226 records in 6.3 s, to keep about 15% at home. Its sample's median had fallen among the [rounded far rows](fewer-waves.md) | The limit of 128 holds unless the median search takes off 15% |
+| A wave waited 3 s for 229 candidates' covers, among 150,000 | No day's wave waits for so few |
+| Half of the banks needed a third wave, since their cut-offs were just under the guide | The guide is 2% lower |
+
+**Our mistake:** at first the second wave took all over the like day's shared cut-off. On a peak, where that rose from 227 to 311, 14 banks sent 8,332 records against 4,303 in 0.6.0. Now each stops at its expected part of the shared list, and they send 4,372.
+On that new seed, 5813, in the small case:
+
+| 0.6.0; now | A first day, cold | The next three. The last of `payments` is its peak |
+|---|---|---|
+| `payments` | 3,269; 3,222 | 3,616; 3,552 and 3,721; 3,842 and 4,303; 4,372 |
+| `groups` | 3,365; 3,910 | 3,192; 3,246 and 2,953; 3,367 and 2,946; 3,215 |
 
 ## What failed
 

@@ -78,7 +78,7 @@ class DayWavesTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {100, 0.01})
-  void aGuideThatIsFarOffChangesNoList(double factor) {
+  void aGuideThatIsFarOffChangesNoListAndCostsFewRecords(double factor) {
     consortium.run(day());
     RunKeeper.Precedent last = consortium.last(day());
     days.next(true);
@@ -91,6 +91,10 @@ class DayWavesTest {
             last.records(),
             last.recordsInWindow(),
             Maps.transformValues(last.ownCutoffs(), cutoff -> factor * cutoff)));
-    assertEquals(truth, consortium.run(day()).list());
+    var guided = consortium.run(day());
+    assertEquals(truth, guided.list());
+    consortium.remember(last);
+    long usual = consortium.run(day()).disclosed();
+    assertTrue(guided.disclosed() <= 1.3 * usual, guided.disclosed() + " against " + usual);
   }
 }

@@ -189,7 +189,7 @@ public final class Hub {
   private List<WaveReport> wave(Wave.Builder wave) {
     if (sizer.isUsual()) {
       keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
-      var both = new UsualWaves(wave, question.getPerBank() > 0, this::task);
+      var both = new UsualWaves(wave, question.getPerBank() > 0, banks.places(), this::task);
       List<WaveReport> reports = banks.withAll(bank -> both.drive(banks.broker(bank)));
       if (both.areOver()) {
         sizer.passUsual();

@@ -72,6 +72,15 @@ final class Participants {
             .toList();
   }
 
+  /** The shared list's, in proportion to the records that it can hold. */
+  double[] places() {
+    return banks.stream().mapToDouble(bank -> question.getTop() * listableShare(bank)).toArray();
+  }
+
+  private double listableShare(BeginReply bank) {
+    return (double) bank.getListable() / (double) Math.max(1, total(BeginReply::getListable));
+  }
+
   Broker broker(int bank) {
     return brokers.get(bank);
   }
@@ -125,8 +134,7 @@ final class Participants {
   WaveReport drive(int bank, Wave.Builder wave, EntryMessage cutoff) {
     BeginReply own = banks.get(bank);
     wave.setShare((double) own.getNeighborhood() / (double) total(BeginReply::getNeighborhood))
-        .setListableShare(
-            (double) own.getListable() / (double) Math.max(1, total(BeginReply::getListable)))
+        .setListableShare(listableShare(own))
         .setForeignSections((int) total(BeginReply::getSections) - own.getSections());
     Broker broker = broker(bank);
     return broker.during(() -> serve(broker, wave, cutoff));

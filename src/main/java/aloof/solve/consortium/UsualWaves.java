@@ -2,6 +2,7 @@ package aloof.solve.consortium;
 
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.protocol.Histogram;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -22,16 +23,24 @@ final class UsualWaves {
   private final IntFunction<WaveReport> first;
   private final IntFunction<WaveReport> secondCount;
   private final IntFunction<WaveReport> second;
+  private final double[] places;
+  private final int[] shares;
   private final AtomicLong left = new AtomicLong();
   private final AtomicBoolean unusual;
 
-  /** Without {@code ownLists}, only the hub can size a second wave. */
-  UsualWaves(Wave.Builder wave, boolean ownLists, Orders orders) {
+  /**
+   * Without {@code ownLists}, only the hub can size a second wave.
+   *
+   * @param places each bank's part of the shared list, if all had like customers
+   */
+  UsualWaves(Wave.Builder wave, boolean ownLists, double[] places, Orders orders) {
+    this.places = places;
+    shares = new int[places.length];
     Wave.Builder later = wave.clone().setRound(Sizer.AFTER_USUAL).setGrouped(false);
     firstCount = orders.of(wave.clone().setCounting(true), _ -> 0);
     first = orders.of(wave, _ -> 0);
     secondCount = orders.of(later.clone().setCounting(true), _ -> 0);
-    second = orders.of(later, _ -> Integer.MAX_VALUE);
+    second = orders.of(later, bank -> shares[bank]);
     unusual = new AtomicBoolean(!ownLists);
   }
 
@@ -40,11 +49,23 @@ final class UsualWaves {
     var _ = firstCount.apply(broker.bank);
     WaveReport report = first.apply(broker.bank);
     long all = left.addAndGet(broker.candidates());
-    if (goesOn(report.hasWithheld() || Lots.isCrowded(report.getCrowding(), all))
-        && goesOn(secondCount.apply(broker.bank).getDoubts())) {
-      return second.apply(broker.bank);
+    if (!goesOn(report.hasWithheld() || Lots.isCrowded(report.getCrowding(), all))) {
+      return report;
     }
-    return report;
+    WaveReport count = secondCount.apply(broker.bank);
+    shares[broker.bank] = share(count, places[broker.bank]);
+    return goesOn(count.getDoubts()) ? second.apply(broker.bank) : report;
+  }
+
+  /**
+   * How many leave for the shared list. The guide may be far too low, as on a peak, so a bank stops
+   * where it expects to have its places and twice their usual error.
+   */
+  private static int share(WaveReport count, double places) {
+    double level =
+        Histogram.highestWith(
+            places + 2 * Math.sqrt(places), Histogram.from(count.getExpected())::applyAsLong);
+    return (int) Histogram.from(count.getReady()).applyAsLong(level);
   }
 
   private boolean goesOn(boolean surprised) {
