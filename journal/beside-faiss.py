@@ -1,6 +1,7 @@
 """Times Faiss on the pooled nights of `aloof bench payments`. See beside-faiss.md.
 
-    micromamba create -p env -c conda-forge faiss-cpu pyarrow
+    micromamba create -p env -c conda-forge 'faiss=1.7.4=*_cpu' 'numpy<2' pyarrow \\
+        'libblas=*=*openblas' 'libopenblas=*=*openmp*'
     env/bin/python beside-faiss.py ALOOF RECORDS BANKS SEED NIGHTS
 
 It holds everything in memory, saves nothing, and measures in float32.
@@ -54,9 +55,13 @@ def scores(squares):
     return np.sqrt(np.maximum(squares[:, 1:], 0), dtype=np.float64).sum(axis=1)
 
 
-def probe(index, rows, probes):
+def set_probes(index, probes):
     index.nprobe = probes
     faiss.downcast_index(index.quantizer).hnsw.efSearch = max(16, probes)
+
+
+def probe(index, rows, probes):
+    set_probes(index, probes)
     return scores(index.search(rows, K + 1)[0])
 
 
@@ -94,6 +99,7 @@ def night(index, pool, first, end, day):
     """The pool's rows from first to end stay, and the day's follow them."""
 
     def load():
+        set_probes(index, 1)
         index.remove_ids(faiss.IDSelectorRange(0, first))
         index.add_with_ids(day, np.arange(end, end + len(day)))
 
