@@ -9,6 +9,7 @@ import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
+import aloof.solve.protocol.Rung;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Doubles;
 import java.util.Comparator;
@@ -215,7 +216,17 @@ final class Chooser {
         wave.getRound() == 0
             ? first(wave)
             : perBank == 0 ? 0 : Math.min((double) gate.credit(wave), later(wave));
-    return (long) Math.ceil(Doubles.max(2, shared, own) / wave.getLot());
+    double most = isBurst() ? Math.max(top, left / 2.0) : Double.POSITIVE_INFINITY;
+    return (long) Math.ceil(Math.min(most, Doubles.max(2, shared, own)) / wave.getLot());
+  }
+
+  /**
+   * Whether most ready records are outliers beside earlier candidates, and no neighbors of each
+   * other. Each wave's verdicts then spare many of the next.
+   */
+  private boolean isBurst() {
+    return view.neighborhood().apart()
+        && contenders.open().filter(Contender::isReady).mapToInt(one -> one.by == Rung.TRIANGLE ? 1 : -1).sum() > 0;
   }
 
   /** Readies a wave's records, and counts them for the hub. */

@@ -167,6 +167,7 @@ final class Published implements Judged {
     private final Contender one;
     private final Squares.Smallest foreign;
     private final double radius;
+    private double nearest = Double.POSITIVE_INFINITY;
 
     Meeting(Contender one) {
       this.one = one;
@@ -179,15 +180,21 @@ final class Published implements Judged {
       return one.point;
     }
 
-    /** Past its mean distance no triangle helps, and past twice that hardly a neighbor. */
+    /**
+     * Past its mean distance no triangle helps, and past twice that hardly a neighbor. Where only
+     * triangles count, a burst has all candidates that near, and the best is among the nearest.
+     */
     @Override
     public double limit() {
       double mean = one.bound / k * (one.bound / k);
-      return Math.clamp(Math.min(radius, foreign.radius()), mean, 4 * mean);
+      return view.neighborhood().holdsAll()
+          ? Math.clamp(Math.min(radius, foreign.radius()), mean, 4 * mean)
+          : Math.min(mean, 2 * nearest);
     }
 
     @Override
     public void visit(int place, double square) {
+      nearest = Math.min(nearest, square);
       if (isNeighbor(place)) {
         foreign.add(square);
       }
