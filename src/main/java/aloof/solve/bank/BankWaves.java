@@ -334,6 +334,8 @@ final class BankWaves extends BankPart {
   @Override
   CertifyReply certify(Certify request) {
     inflow.catchUp();
+    published.catchUp();
+    keepsakes.cite();
     return super.certify(request);
   }
 

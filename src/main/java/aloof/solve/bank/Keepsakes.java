@@ -60,6 +60,10 @@ final class Keepsakes {
   private final List<Claim> claims = new ArrayList<>();
   private final List<Contender> citing = new ArrayList<>();
 
+  // How many candidates had been shown when it last cited, and when it last flushed.
+  private int cited;
+  private int flushed;
+
   /** That of the last proof that no other site hears of. */
   private long handle;
 
@@ -252,6 +256,20 @@ final class Keepsakes {
         List.copyOf(queries), List.copyOf(claims), view.search().exhaustive(), 0, ring.size());
     queries.clear();
     claims.clear();
+    int now = published.size();
+    // A wave without candidates comes before every end at a limit.
+    if (citing.isEmpty() || now == flushed || now - cited > Math.min(cited, Candidates.window(view.schema().size()) / 4)) {
+      cite();
+    }
+    flushed = now;
+  }
+
+  /**
+   * A record has just enough candidates around it when it is settled, and too few once those are
+   * rounded or some have expired. So it waits for more to cite, at most until the run's end.
+   */
+  void cite() {
+    cited = published.size();
     for (List<Citation> part :
         Lists.partition(published.cite(citing), Math.ceilDiv(batchLimit, 3))) {
       var _ =
