@@ -28,14 +28,31 @@ Nothing was changed for the second night of `gauss`. It sends 2,066, and 0.6.0 s
 
 This is the small case on seed 7331, which nothing was tuned on, with 0.6.0 first. The limit is 1.15, and 1.5 for a cold run of all but `payments`.
 
-TABLE
+| Workload | Cold | Next night | The one after | A first day |
+|---|---|---|---|---|
+| `payments` | 5,213; 5,532 | 1,278; 1,352 | 1,227; 1,248 | 3,386; 3,428 |
+| `groups` | 2,465; 2,962 | 1,176; 1,136 | 1,137; 1,096 | 3,328; 3,483 |
+| `visitors` | 2,443; 2,580 | 1,058; 1,045 | 1,072; 1,039 | 2,752; 2,900 |
+| `niches` | 2,997; 3,315 | 1,156; 1,144 | 1,134; 1,121 | 2,884; 2,923 |
+| `gauss` | 19,140; 19,309 | 1,928; 2,000 | 1,603; 1,614 | 5,963; 6,001 |
+| `duplicates` | 1,088; 1,175 | 1,051; 1,060 | 1,049; 1,057 | 2,498; 2,557 |
+| `one-hot` | 40,962; 43,230 | **16,525; 22,649** | 8,070; 9,050 | 7,549; 7,664 |
+| `cube` | 13,234; 13,960 | 5,547; 4,251 | 2,143; 2,337 | 2,662; 2,820 |
+| `copies` | 5,463; 5,070 | 22,477; 5,347 | 8,748; 5,289 | 2,883; 2,748 |
+| `plans` | 2,130; 1,868 | 2,590; 2,372 | 3,189; 2,363 | 4,510; 4,665 |
+
+**The second night of `one-hot` misses its limit.** Nine in ten of its records had been settled at home the night before, probably by foreign candidates, which they then cite.
+A record cited them in the wave that settled it, when there were just enough. It now waits until they have doubled, or the run ends. That made those two nights 20,487 and 7,109, so the second is still 1.24 times 0.6.0's. The other rows were not counted again.
+Also citing for records that a center had settled before they were ready gave 19,705. It was left out: that may be noise, and a group of a million would pay for it.
+
+That night is no slower than it was. It takes 115 core-seconds a million against 119, and the earlier 113 s against 22 compared four busy cores with 32. The goal of a quarter is missed. A profile had no single cause: a third was probes, a sixth exact searches.
 
 ## Faster growth failed
 
 | Each wave adds, near the level; far over it | Twenty | Fifty |
 |---|---|---|
 | **Kept:** half; 1.5 times | 8,362 in 8 waves | 23,518 in 8 |
-| Once; twice | 9,340 in 6 | Over 27,000 in 7 or more |
+| Once; twice | 9,340 in 6 | 27,202 in 8 |
 | Twice; four times | 11,283 in 6 | 31,376 in 7 |
 
 We had meant to send the rest in one wave once the cut-off stands. But on `payments` candidates settle others to the end, as their neighbors. In one of fifty's late waves 5,180 left, and the ready records fell from 33,053 to 8,336.
@@ -66,3 +83,16 @@ So the probes that seemed to "miss much" on machines find the right records. The
 Measuring reads `k` stored rows, which a machine of 4 GiB has on its disk, so it was not turned on. Finer codes for far rows were not tried, and would also spare a day's lists.
 
 A bank now gives its first 64 records both searches, and keeps the exact one if a tenth lose over 5%. That node then sent 3,058. So on `payments` the deep probe saves nothing.
+
+## A burst with older neighbors
+
+This is `burst` in three banks of 300,000 over six days, with only earlier days as neighbors. About 40,000 nearly equal records then hold the day's list. Each row adds to the one above.
+
+| | Records | Waves | Core-seconds a million |
+|---|---|---|---|
+| Before | 22,744 | 7 | 64 |
+| A record takes triangle bounds only from about the nearest candidates, and not from all | 22,744 | 7 | 50 |
+| While most ready records have such bounds, a wave adds only half | 19,012 | 10 | 37 |
+
+**A million stay out of reach,** and were not tried. Every member is probed for and handed to the gateway, and half of them leave. The triangle bound allows a score to change by `k` for each unit of distance, and here it changes by far less.
+A bound from the score's slope would settle most, but the other banks would have to tell the direction of a candidate's neighbors.

@@ -80,7 +80,7 @@ It may only send what its first run did, and looked for a wave's worth of those 
 
 `681fe2d8` against `e47247a2` on 32 vCPUs of an AMD EPYC. **Each is one run,** since a first attempt failed and left no time for three. All digests that both finished agree.
 
-**The limits on records are not all met,** though the waves are the default. They are 1.15, and 1.5 for a cold run of all but `payments`. These are the small case's counts, with 0.6.0's first. The day has no like day before it.
+**The limits on records are not all met,** though the waves are the default. [The counts since](fewer-waves.md) have their own entry. They are 1.15, and 1.5 for a cold run of all but `payments`. These are the small case's counts, with 0.6.0's first. The day has no like day before it.
 
 | Workload | Cold | Next night | The one after | A first day |
 |---|---|---|---|---|

@@ -226,7 +226,12 @@ final class Chooser {
    */
   private boolean isBurst() {
     return view.neighborhood().apart()
-        && contenders.open().filter(Contender::isReady).mapToInt(one -> one.by == Rung.TRIANGLE ? 1 : -1).sum() > 0;
+        && contenders
+                .open()
+                .filter(Contender::isReady)
+                .mapToInt(one -> one.by == Rung.TRIANGLE ? 1 : -1)
+                .sum()
+            > 0;
   }
 
   /** Readies a wave's records, and counts them for the hub. */

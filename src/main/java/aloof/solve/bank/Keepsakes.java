@@ -258,7 +258,9 @@ final class Keepsakes {
     claims.clear();
     int now = published.size();
     // A wave without candidates comes before every end at a limit.
-    if (citing.isEmpty() || now == flushed || now - cited > Math.min(cited, Candidates.window(view.schema().size()) / 4)) {
+    if (citing.isEmpty()
+        || now == flushed
+        || now - cited > Math.min(cited, Candidates.window(view.schema().size()) / 4)) {
       cite();
     }
     flushed = now;
