@@ -150,6 +150,13 @@ final class InboundLink implements Consumer<FromBank> {
     }
     BankSession.Session session = new BankSession.Session(link, hello, line.meter, leader.lead);
     judged = session;
+    // A restored ledger doubts the banks only from its next leader's first write. A welcome that
+    // was read
+    // before then would have the bank honor tokens whose revocation both have lost.
+    if (!leader.lead.holds()) {
+      link.close();
+      return;
+    }
     BankSession.Session holder = line.open();
     Fence.Decision verdict = line.fence.judge(session, holder);
     if (verdict == Fence.Decision.DIAL_AGAIN) {

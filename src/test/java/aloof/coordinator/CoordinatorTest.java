@@ -532,7 +532,7 @@ class CoordinatorTest {
     a.sync(1);
     a.answer(ToBank::hasSolve, FromBank.newBuilder().setBroken(Invariant.RECORD_LOST));
     assertTrue(
-        failure(started).contains("a record is lost between its shard and its region at a."));
+        failure(started).contains("a record is lost between its shard and its gateway at a."));
   }
 
   @Test
@@ -660,6 +660,19 @@ class CoordinatorTest {
     operator.change(minute);
     sim.runFor(Duration.ofSeconds(1));
     assertEquals(State.RETIRED, operator.snapshots(1).getFirst().getState());
+  }
+
+  @Test
+  void noBankIsWelcomedBeforeARestoredLedgerDoubtsIt() {
+    operator.overview();
+    ByteString backup = coordinator.ledger().save();
+    log.lastRestore++;
+    coordinator.ledger().restore(coordinator.ledger().merge(backup));
+    Played early = new Played("a");
+    assertEquals(List.of(), early.link.sent.stream().filter(ToBank::hasWelcome).toList());
+    assertTrue(early.link.closed().isDone());
+    ToBank welcome = new Played("a").link.take(sim, ToBank::hasWelcome);
+    assertTrue(welcome.getWelcome().getIncarnations().hasAwaited());
   }
 
   @Test
