@@ -52,12 +52,17 @@ class UploadWorkerTest {
     return authority.credentials(new Caller(Role.GATEWAY, "north", name));
   }
 
-  /** Starts a member that fails each query as given, and returns its address. */
+  /** Starts a member that fails each query and command as given, and returns its address. */
   private String serve(String name, Supplier<RuntimeException> failure) {
     var endpoint =
         opened.keep(new TlsEndpoint(machine(name), CopyId.FIRST, "127.0.0.1", 0, new Traffic()));
     endpoint.serve(
         BankCalls.QUERY,
+        (_, _) -> {
+          throw failure.get();
+        });
+    endpoint.serve(
+        BankCalls.COMMAND,
         (_, _) -> {
           throw failure.get();
         });
