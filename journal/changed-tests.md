@@ -250,3 +250,12 @@ Their deleter, a model, lists these for a second reading. A ported test keeps it
 | `MutualBoundsTest` | Open records no longer bound each other at home. `SolverNightsTest` limits what thinly spread ones disclose, and "a record is its own neighbor at home" is planted |
 | `FullRegionTest` | `LowFloorTest`, for a low floor on a small heap. **Not as strict:** a region had a limit on its open records, and [a gateway has none](waves.md#what-is-left) |
 | The sweeps `in-rounds`, `small-waves` and `small-windows`, and 13 more planted bugs in the old drivers | `in-waves`, and the bugs of `SolverBugs` and `InWaves`. "A wave that asks a node again" is "near sections that are probed twice" |
+
+## After the full suite on one solver
+
+No assertion changed but the first's wording. Nobody else has read these two.
+
+| Test | Change | Why |
+|---|---|---|
+| `CoordinatorTest.aBanksBrokenInvariantFailsTheRunAtOnceAndIsNamed` | Expects "gateway" for "region" | The message changed when regions went |
+| `UploadWorkerTest` | Its stand-in member fails commands as it does queries | A load's first call is now a command |
