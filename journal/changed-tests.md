@@ -253,9 +253,15 @@ Their deleter, a model, lists these for a second reading. A ported test keeps it
 
 ## After the full suite on one solver
 
-No assertion changed but the first's wording. Nobody else has read these two.
+No assertion changed but the first's wording. A second reader, a model, found both as strict.
 
 | Test | Change | Why |
 |---|---|---|
 | `CoordinatorTest.aBanksBrokenInvariantFailsTheRunAtOnceAndIsNamed` | Expects "gateway" for "region" | The message changed when regions went |
 | `UploadWorkerTest` | Its stand-in member fails commands as it does queries | A load's first call is now a command |
+
+That reader also read the simulation's variants, `PlantedBugs` and `BorderWatch`, and ran nothing. It found no lost check that still applies, and these gaps:
+
+- No planted bug disables `Certifier`'s check that every scored record is listed or settled.
+- "A group's member is its own witness" has no direct successor, and no planted overdraft is particular to groups or nominees.
+- The check for fingerprints doesn't read `WaveReport.expected` or `crowding.bound`.
