@@ -130,3 +130,8 @@ With 1,000 machines the banks of 111, 74 and 55 would be slow at home too, and t
 - We first blamed the slow opening on the 221's slowest nodes. Two thirds had opened in 1.6 s, and the rest were helping.
 
 Loaders that find their day already generated are ready in about 20 s, and the slowest in 30 to 40, or 80 after a restart. This trial's scripts did that around [the driver](trial-driver.md), and fetched all banks' timelines in one JVM. The driver itself does neither yet.
+
+## The questions for a second trial
+
+The solver's waves, the proofs' check, reruns and restarts are changing after the above. Only machines show whether that shortens a night whose time is waiting for the largest bank and the slowest host.
+Do the four kinds of night now meet their times? Does a cold run give all lists of one night, the banks' own too? What do the untried faults cost?

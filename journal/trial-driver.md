@@ -23,4 +23,8 @@ On one host the run was requested about 0.1 s after the last feed, on each of si
 
 - **Steps go by the clock.** A command can take half a minute to reach 1,000 machines, so each step takes its time as an argument. The table says how late the latest loader began.
 - **Python's standard library,** since the steps need JSON, HTTPS and `/proc`, and a JVM's start on each machine would disturb the night. A short command [takes 1.4 CPU seconds](a-days-load.md).
+- **Days are generated beforehand.** One takes 3 s of a core, and would lengthen the time that all machines must be given to get ready.
+- **The banks' timelines and own lists come over HTTP.** A command for each of 50 banks and two lists would keep the operator's one core busy past the next delivery.
+- **Servers log their waves,** and `waves` merges those lines by time. The timeline's phases are too coarse to say which step a run waited for.
+- **A check names the night's window.** A bare question has the newest night's, which once left an older night's list unchecked.
 - **A meter of its own** beside each process reads `/proc` twice a second. It checks the timeline, and still speaks when a process was killed. In two local runs the timeline gave the mean node 21 and 18% of its cores, and the meter 21 and 17%. A report keeps its samples ever further apart after each step's start, with the peaks between them.

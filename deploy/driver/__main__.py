@@ -9,10 +9,12 @@ machine's step to all hosts, and the operator's to one, with the same --at:
     machines                 operator
     start --at T             ready --at T
     load --at T
+    generate --through N                           spares the loaders that work
     night N --at T           lists N --at T        for N from 1
     stop --at T                                    on those that `victims` names
-                             check
+                             check N
     report >FILE             table FILE...
+                             waves FILE...
 
 The hosts need Linux, a JDK 25, Python 3.11 and clocks that agree.
 """
@@ -30,7 +32,7 @@ from pathlib import Path
 
 import reports
 from conductor import FAILING_NIGHT, READY_SECONDS, Conductor
-from consortium import Operator
+from consortium import CHECKS, Operator
 from machine import Steps
 from plan import Plan, TrialError, assign_sites, set_up
 from table import Table
@@ -61,6 +63,10 @@ def parser() -> ArgumentParser:
     night = parent()
     night.add_argument("night", type=int)
     night.add_argument("--at", type=int, required=True, help="the delivery, in Unix time")
+    since = parent()
+    since.add_argument("--since", type=float, default=0, help="only from this Unix time on")
+    files = parent()
+    files.add_argument("reports", type=Path, nargs="*")
     deadline = parent()
     deadline.add_argument("--deadline", type=int, default=900, help="a run's seconds (900)")
     wait = parent()
@@ -83,15 +89,25 @@ def parser() -> ArgumentParser:
     step("stop", "kills them", on, at)
     step("restart", "kills and starts them", on, at)
     step("load", "the first load", on, at)
-    step("night", "gets a day's files ready and delivers them", on, night).add_argument(
+    step("generate", "writes the coming nights' files", on).add_argument(
+        "--through", type=int, required=True, metavar="N", help="the last of those nights"
+    )
+    delivery = step("night", "gets a day's files ready and delivers them", on, night)
+    delivery.add_argument(
+        "--keep", action="append", default=[], metavar="BANK", help="expires nothing this night"
+    )
+    delivery.add_argument(
         "--without", action="append", default=[], metavar="NAME", help="a host's node that is lost"
     )
-    step("report", "prints what the machines timed and metered, compressed", on)
+    step("report", "prints what the machines timed and metered, compressed", on, since)
     step("ready", "waits for all processes, and times their start", at)
     step("lists", "schedules a night, and waits for its lists", night, wait, deadline)
     step("victims", "names a node and a leading gateway to kill")
-    step("check", "compares the last night with a cold run, and audits it", deadline)
-    step("table", "prints where the time went").add_argument("reports", type=Path, nargs="*")
+    check = step("check", "checks a night's lists", deadline)
+    check.add_argument("night", type=int)
+    check.add_argument("--by", choices=CHECKS, default="cold", help="default: cold")
+    step("table", "prints where the time went", files, since)
+    step("waves", "prints the logs of the waves, in seconds from --since", files, since)
     return top
 
 
@@ -105,9 +121,9 @@ def create(given: Namespace) -> Plan:
     return plan
 
 
-def print_table(plan: Plan, files: list[Path]) -> None:
+def table_of(plan: Plan, files: list[Path], since: float) -> Table:
     found = reports.read(files or sorted(plan.folder.glob("results/*.report")))
-    print("\n\n".join(Table(plan, list(found)).paragraphs()))
+    return Table(plan, list(found), since)
 
 
 def on_machines(plan: Plan, patterns: list[str], step: Callable[[Steps], object]) -> list[object]:
@@ -134,15 +150,19 @@ def main(given: Namespace) -> None:
             try:
                 conductor.run(given.nights, given.pause, given.wait, given.deadline)
             finally:
-                print_table(plan, [])
+                print(*table_of(plan, [], 0).paragraphs(), sep="\n\n")
         case "setup":
             print(*(f"{each.address} {each.name}" for each in plan.machines), sep="\n")
         case "start" | "stop" | "restart" | "load":
             on_machines(plan, given.on, lambda steps: getattr(steps, given.step)(given.at))
+        case "generate":
+            on_machines(plan, given.on, lambda it: it.generate_through(given.through))
         case "night":
-            on_machines(plan, given.on, lambda it: it.night(given.night, given.at, given.without))
+            options = given.night, given.at, given.without, given.keep
+            on_machines(plan, given.on, lambda it: it.night(*options))
         case "report":
-            lines = (json.dumps(it) + "\n" for it in on_machines(plan, given.on, Steps.report))
+            found = on_machines(plan, given.on, lambda it: it.report(given.since))
+            lines = (json.dumps(it) + "\n" for it in found)
             sys.stdout.buffer.write(gzip.compress("".join(lines).encode()))
         case "ready":
             Operator(plan).ready(given.at, READY_SECONDS)
@@ -151,9 +171,11 @@ def main(given: Namespace) -> None:
         case "victims":
             print(*Operator(plan).victims(), sep="\n")
         case "check":
-            Operator(plan).check(given.deadline)
+            Operator(plan).check(given.night, given.by, given.deadline)
         case "table":
-            print_table(plan, given.reports)
+            print(*table_of(plan, given.reports, given.since).paragraphs(), sep="\n\n")
+        case "waves":
+            print(*table_of(plan, given.reports, given.since).waves(), sep="\n")
 
 
 try:

@@ -73,6 +73,7 @@ class Conductor:
             try:
                 self.start("start")
                 self.everywhere("load", f"--at={time.time()}")
+                self.everywhere("generate", f"--through={nights}")
                 self.nights(nights, pause, wait, deadline)
                 self.start("restart")
             finally:
@@ -93,7 +94,8 @@ class Conductor:
             finally:
                 join("night", steps)
             if night == min(count, CHECKED_NIGHT):
-                self.operator.check(deadline)
+                self.operator.check(night, "cold", deadline)
+                self.operator.check(night, "audit", deadline)
 
 
 def join(step: str, processes: list[subprocess.Popen[bytes]]) -> None:

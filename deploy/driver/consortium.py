@@ -1,21 +1,24 @@
 """The operator's steps. What they find goes to the trial's folder `results`."""
 
 import json
-import os
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
+from api import BankApi
 from machine import sleep_until
 from plan import Plan, TrialError, night_date, output_of
 
 POLL_SECONDS = 2
+BANKS_AT_ONCE = 16
 
 # A run that ends without a list still prints its JSON.
 RUN_ENDS = (0, 1, 2, 3)
+
+CHECKS = {"cold": "a cold run", "rerun": "a rerun", "audit": "an audit"}
 
 Json = dict[str, Any]
 
@@ -43,8 +46,11 @@ class Operator:
     def save(self, name: str, result: Json) -> None:
         (self.results / f"{name}.json").write_text(json.dumps(result))
 
-    def by_bank(self, ask: Callable[[str], Any]) -> Json:
-        with ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as pool:
+    def by_bank(self, path: str) -> Json:
+        def ask(bank: str) -> Any:
+            return BankApi(self.plan, bank, timeout=30, patience=60).call("GET", path)
+
+        with ThreadPoolExecutor(BANKS_AT_ONCE) as pool:
             return dict(zip(self.plan.banks, pool.map(ask, self.plan.banks), strict=True))
 
     def ready(self, at: float, seconds: int) -> None:
@@ -96,14 +102,11 @@ class Operator:
         return [run["run"] for run in reversed(runs) if run.get("feedDay") == feed_day]
 
     def add_timelines(self, run: Json) -> None:
-        def timeline(*bank: str) -> Json:
-            found = self.ask("timeline", f"--run={run['run']}", *bank)
-            for lane in found["lanes"]:
+        run["timeline"] = self.ask("timeline", f"--run={run['run']}")
+        run["timelines"] = self.by_bank(f"/v1/runs/{run['run']}/timeline/machines")
+        for timeline in (run["timeline"], *run["timelines"].values()):
+            for lane in timeline["lanes"]:
                 lane.pop("tracks", None)
-            return found
-
-        run["timeline"] = timeline()
-        run["timelines"] = self.by_bank(lambda bank: timeline(f"--bank={bank}"))
 
     def victims(self) -> list[str]:
         """A node from the middle of the first bank, and the second bank's leading gateway."""
@@ -113,34 +116,56 @@ class Operator:
         ]
         return [first[len(first) // 2].name, *(name for name, state in seats if state == "leader")]
 
-    def check(self, deadline: int) -> None:
-        """Compares all the last night's lists with a cold run's, and audits them."""
-        nights = [json.loads(file.read_text()) for file in self.results.glob("night-*.json")]
-        if not nights:
-            raise TrialError("There has been no night to check.")
-        last = max(nights, key=lambda night: night["at"])
-        runs = {run["question"]: run for run in last["runs"]}
-        limit = f"--deadline={deadline}s"
-        options = [f"--question={name}" for name in runs]
-        options.append(f"--snapshot={runs['full']['snapshot']}")
-        cold = self.ask("run", "--cold", limit, *options, accepted=RUN_ENDS)
-        found = {}
-        for name, run in runs.items():
-            again = cold.get("lists", {}).get(name, cold)
-            found[f"The list `{name}`"] = compare(run.get("digest"), again.get("digest"))
-            if run.get("perBank") and "digest" in run and "digest" in again:
-                found["The banks' own lists"] = compare(self.own_lists(run), self.own_lists(again))
-            audit = self.ask("audit", f"--run={run['run']}", limit, accepted=RUN_ENDS)
-            found[f"The audit of `{name}`"] = audit["status"]
-        self.save("check", {"night": last["night"], "seconds": cold.get("seconds"), "found": found})
-        if set(found.values()) - {"equal", "passed"}:
-            raise TrialError(f"Night {last['night']} is not confirmed: {found}")
-        say(f"A cold run and an audit confirm night {last['night']}.")
+    def night(self, number: int) -> Json:
+        file = self.results / f"night-{number}.json"
+        if not file.exists():
+            raise TrialError(f"Night {number} has no lists.")
+        return dict(json.loads(file.read_text()))
 
-    def own_lists(self, run: Json) -> dict[str, Any]:
-        return self.by_bank(
-            lambda bank: self.ask("results", f"--run={run['run']}", f"--bank={bank}")["outliers"]
-        )
+    def check(self, night: int, means: str, deadline: int) -> None:
+        """Checks all of a night's lists by one of the `CHECKS`."""
+        runs = {run["question"]: run for run in self.night(night)["runs"]}
+        limit = f"--deadline={deadline}s"
+        at = time.time()
+        if means == "audit":
+            again = {
+                name: self.ask("audit", f"--run={run['run']}", limit, accepted=RUN_ENDS)
+                for name, run in runs.items()
+            }
+            found = {f"The audit of `{name}`": audit["status"] for name, audit in again.items()}
+        else:
+            options = [f"--question={question_of(run)}" for run in runs.values()]
+            options += [f"--snapshot={runs['full']['snapshot']}", *["--cold"] * (means == "cold")]
+            group = self.ask("run", limit, *options, accepted=RUN_ENDS)
+            again = {name: group.get("lists", {}).get(name, group) for name in runs}
+            found = dict(row for name in runs for row in self.compared(runs[name], again[name]))
+        for run in again.values():
+            run.pop("outliers", None)
+        result = {"night": night, "by": means, "at": at, "runs": again, "found": found}
+        self.save(f"check-{night}-{means}", result)
+        if set(found.values()) - {"equal", "passed"}:
+            raise TrialError(f"Night {night} is not confirmed by {CHECKS[means]}: {found}")
+        say(f"Night {night} is confirmed by {CHECKS[means]}.")
+
+    def compared(self, run: Json, again: Json) -> Iterator[tuple[str, str]]:
+        yield f"The list `{run['question']}`", compare(run.get("digest"), again.get("digest"))
+        if run.get("perBank") and "digest" in run and "digest" in again:
+            yield "The banks' own lists", compare(self.own_lists(run), self.own_lists(again))
+
+    def own_lists(self, run: Json) -> Json:
+        lists = self.by_bank(f"/v1/results/{run['run']}/own")
+        return {
+            bank: [(row["id"], row["score"]) for row in own["outliers"]]
+            for bank, own in lists.items()
+        }
+
+
+def question_of(run: Json) -> str:
+    """With its window, since a bare name has the newest night's."""
+    names = {"since": "since", "until": "until", "late": "late", "after": "after"}
+    names["perBank"] = "per-bank"
+    settings = ",".join(f"{name}={run[field]}" for field, name in names.items() if run.get(field))
+    return f"{run['question']}:{settings}".rstrip(":")
 
 
 def compare(nights: object, cold: object) -> str:

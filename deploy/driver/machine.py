@@ -13,6 +13,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
+import logs
 import meter
 from feed import Feed
 from plan import ALOOF, Machine, Plan, TrialError, night_date, output_of
@@ -34,7 +35,6 @@ class Steps:
         self.machine = machine
         self.folder = plan.folder / "machines" / machine.name
         self.folder.mkdir(parents=True, exist_ok=True)
-        self.day = self.folder / "day"
 
     def record(self, step: str, **fields: object) -> None:
         with open(self.folder / "events", "a") as events:
@@ -44,12 +44,10 @@ class Steps:
         file = self.folder / "events"
         return list(map(json.loads, file.read_text().splitlines())) if file.exists() else []
 
-    def launch(
-        self, command: list[str], log: str, lasting: bool = False
-    ) -> subprocess.Popen[bytes]:
+    def launch(self, command: list[str], log: str, **options: Any) -> subprocess.Popen[bytes]:
         with open(self.folder / log, "a") as out:
             return subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=lasting
+                command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, **options
             )
 
     def pid(self) -> int | None:
@@ -66,10 +64,10 @@ class Steps:
             config = self.plan.cluster / "config" / f"{self.machine.name}.conf"
             state = self.folder / "state"
             server = [*ALOOF, self.machine.role, str(config), f"--data={state}"]
-            pid = self.launch(server, "log", lasting=True).pid
+            pid = self.launch(server, "log", start_new_session=True, env=logs.environment()).pid
             (self.folder / "pid").write_text(f"{pid}\n")
             sampler = [sys.executable, "-B", meter.__file__, str(pid), str(state)]
-            self.launch(sampler, "meter", lasting=True)
+            self.launch(sampler, "meter", start_new_session=True)
             self.record("start", at=time.time())
 
     def stop(self, at: float) -> None:
@@ -94,7 +92,25 @@ class Steps:
             command = self.plan.command("ingest", "--generate", *records)
             self.finish(self.launch(command, "loads"), 1, at)
 
-    def night(self, night: int, at: float, without: list[str]) -> None:
+    def day(self, night: int) -> Path:
+        return self.folder / f"night-{night}"
+
+    def generate_through(self, last: int) -> None:
+        if self.machine.bank:
+            loaded = max((it["night"] for it in self.events() if it["step"] == "load"), default=1)
+            for night in range(loaded + 1, last + 1):
+                self.generate(night)
+
+    def generate(self, night: int) -> None:
+        """Writes that night's file, unless it is there."""
+        done = self.day(night) / "generated"
+        if not done.exists():
+            shutil.rmtree(self.day(night), ignore_errors=True)
+            records = self.plan.records_of(self.machine)
+            arrivals = [f"--night={night}", "--arrivals", "--times", f"--out={self.day(night)}"]
+            done.write_text(output_of([*ALOOF, "generate", *records, *arrivals]))
+
+    def night(self, night: int, at: float, without: list[str], keep: list[str]) -> None:
         """Gets ready, and delivers that night's file at that time. The first night has none."""
         if not self.machine.bank:
             self.record("ready", night=night, at=at, ready=time.time())
@@ -106,7 +122,8 @@ class Steps:
             bank = f"--bank={self.machine.bank}"
             output_of(self.plan.command("policy", bank, "--grant-night"))
             feed = Feed(self.plan, self.machine.bank)
-        loader = self.stand_by(night, expires=feed is not None) if night > 1 else None
+        expires = feed is not None and self.machine.bank not in keep
+        loader = self.stand_by(night, expires) if night > 1 else None
         self.record("ready", night=night, at=at, ready=time.time())
         if feed:
             sleep_until(at - 2)
@@ -118,19 +135,20 @@ class Steps:
             keys = {load_key(night, node) for node in nodes if loader}
             feed.complete(str(night_date(night) - timedelta(days=1)), keys)
             self.record("feed", night=night, at=at, ended=time.time())
+        if loader:
+            shutil.rmtree(self.day(night))
 
     def stand_by(self, night: int, expires: bool) -> subprocess.Popen[bytes]:
-        shutil.rmtree(self.day, ignore_errors=True)
-        records = self.plan.records_of(self.machine)
-        arrivals = [f"--night={night}", "--arrivals", "--times", f"--out={self.day}"]
-        said = output_of([*ALOOF, "generate", *records, *arrivals])
+        self.generate(night)
+        day = self.day(night)
+        (day / "delivered").unlink(missing_ok=True)
         options = [
             f"--bank={self.machine.bank}",
             f"--key={load_key(night, self.machine)}",
             "--time-column=time",
-            f"--wait-for={self.day}/delivered",
-            *re.findall("--accept-drift", said),
-            *map(str, self.day.glob("*.parquet")),
+            f"--wait-for={day}/delivered",
+            *re.findall("--accept-drift", (day / "generated").read_text()),
+            *map(str, day.glob("*.parquet")),
         ]
         if expires:
             options.append(f"--expire-before={night_date(night) - timedelta(self.plan.days)}")
@@ -149,7 +167,7 @@ class Steps:
         used = meter.cpu_ticks(loader.pid) / meter.TICKS_A_SECOND
         began = time.time()
         if night > 1:
-            (self.day / "delivered").touch()
+            (self.day(night) / "delivered").touch()
         _, status, usage = os.wait4(loader.pid, 0)
         loader.returncode = os.waitstatus_to_exitcode(status)
         self.record(
@@ -166,17 +184,23 @@ class Steps:
             printed = (self.folder / "loads").read_text().strip().rpartition("\n")[2]
             raise TrialError(f"The load ended with {loader.returncode}: {printed}")
 
-    def report(self) -> dict[str, Any]:
-        """Compressed, that of six nights took under 20 KB."""
-        events = self.events()
-        log = (self.folder / "log").read_text(errors="replace")
-        warnings = re.findall(r"(?m)^\S+ \S+ ((?:WARNING|SEVERE) .{,160})", log)
+    def report(self, since: float) -> dict[str, Any]:
+        """Compressed, that of six nights took under 20 KB, apart from a gateway's waves."""
+        events = [event for event in self.events() if event["at"] >= since]
+        samples = (it for it in meter.read(self.folder / "meter") if it.at >= since)
+        lines = list(logs.read(self.folder / "log", since))
+        warnings = (
+            f"{it.level} {it.source}: {it.text}"
+            for it in lines
+            if it.level in ("WARNING", "SEVERE")
+        )
         kinds = Counter(re.sub(r"[0-9a-f]{8,}|\d+", "N", warning) for warning in warnings)
         return {
             "name": self.machine.name,
             "events": events,
-            "samples": meter.thin(meter.read(self.folder / "meter"), [it["at"] for it in events]),
+            "samples": meter.thin(samples, [it["at"] for it in events]),
             "ticks": meter.TICKS_A_SECOND,
             "cores": len(os.sched_getaffinity(0)),
             "warnings": dict(kinds.most_common(REPORTED_WARNINGS)),
+            "waves": [(it.at, it.text) for it in lines if it.source.startswith("aloof.solve")],
         }

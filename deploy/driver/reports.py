@@ -16,6 +16,7 @@ class Report:
         self.name: str = fields["name"]
         self.events: list[dict[str, Any]] = fields["events"]
         self.warnings: dict[str, int] = fields["warnings"]
+        self.waves: list[tuple[float, str]] = fields["waves"]
         self.samples = [Sample(*sample) for sample in fields["samples"]]
         self.ticks_a_second: int = fields["ticks"]
         self.cores: int = fields["cores"]

@@ -4,7 +4,7 @@ import json
 from collections import Counter
 from collections.abc import Iterator
 
-from consortium import Json, instant
+from consortium import CHECKS, Json, instant
 from figures import grid, spread
 from meter_tables import burden, loads
 from plan import Plan
@@ -24,14 +24,23 @@ PEAK_DAYS = 3
 
 
 class Table:
-    def __init__(self, plan: Plan, reports: list[Report]) -> None:
+    def __init__(self, plan: Plan, reports: list[Report], since: float) -> None:
+        self.since = since
         self.plan = plan
         self.reports = reports
         self.nodes = [report for report in reports if report.bank]
 
     def results(self, pattern: str) -> list[Json]:
         files = sorted((self.plan.folder / "results").glob(f"{pattern}.json"))
-        return [json.loads(file.read_text()) for file in files]
+        results = (json.loads(file.read_text()) for file in files)
+        return [result for result in results if result["at"] >= self.since]
+
+    def waves(self) -> Iterator[str]:
+        """All processes' lines about waves, in the order of their times."""
+        lines = sorted((at, it.name, text) for it in self.reports for at, text in it.waves)
+        for at, name, text in lines:
+            if at >= self.since:
+                yield f"{at - self.since:8.3f} {name} {text}"
 
     def paragraphs(self) -> Iterator[str]:
         plan = self.plan
@@ -44,15 +53,18 @@ class Table:
         for number, start in enumerate(self.results("start-*"), 1):
             yield f"## Start {number}: all ready after {start['ended'] - start['at']:.0f} s"
             yield burden(self.reports, start["at"], start["ended"])
-        if ends := [it for node in self.nodes for it in node.steps("load", 1)]:
+        if ends := [
+            it for node in self.nodes for it in node.steps("load", 1) if it["at"] >= self.since
+        ]:
             at, ended = min(it["at"] for it in ends), max(it["ended"] for it in ends)
             yield f"## The first load: {ended - at:.0f} s"
             yield loads(self.plan, self.nodes, 1, at)
             yield burden(self.reports, at, ended)
         for night in sorted(self.results("night-*"), key=lambda it: it["at"]):
             yield from self.night(night["night"], night["at"], night["runs"])
-        for check in self.results("check"):
-            yield f"## Night {check['night']} against a cold run of {check['seconds']} s"
+        for check in self.results("check-*"):
+            seconds = (f"`{name}` {it.get('seconds', '?')} s" for name, it in check["runs"].items())
+            yield f"## Night {check['night']} against {CHECKS[check['by']]}: {', '.join(seconds)}"
             yield grid(["What", "Found"], *check["found"].items())
         warnings = sum((Counter(report.warnings) for report in self.reports), Counter[str]())
         if warnings:

@@ -129,6 +129,24 @@ class TrialDriverTest {
   }
 
   @Test
+  void generatesEachNightOnce() throws IOException {
+    Path calls = dir.resolve("calls");
+    aloof =
+        Files.writeString(
+            dir.resolve("aloof"),
+            """
+            [ $1 = setup ] && echo host:7400 node north-node-01 && exit
+            out=${*: -1}
+            mkdir ${out#--out=} && basename -- $out >>%s
+            """
+                .formatted(calls));
+    trial("setup", hosts("host"), "--banks=1", "--coordinators=0").ok();
+    trial("generate", "--on=host", "--through=3").ok();
+    trial("generate", "--on=host", "--through=4").ok();
+    assertEquals(List.of("night-2", "night-3", "night-4"), Files.readAllLines(calls));
+  }
+
+  @Test
   @Tag("long")
   void aSmallTrialChecksItsScheduledNightAndPrintsItsTable() throws IOException {
     String addresses =
@@ -161,5 +179,16 @@ class TrialDriverTest {
       assertTrue(night.contains(part), part + " is not in " + table);
     }
     assertFalse(night.contains("lacks the feeds"), table);
+
+    List<String> waves = trial("waves").ok().out().lines().map(String::strip).toList();
+    List<Double> times = waves.stream().map(line -> Double.valueOf(word(line, 0))).toList();
+    assertEquals(times.stream().sorted().toList(), times);
+    assertEquals(
+        List.of("bank-01-node-01", "bank-02-node-01", "coordinator-1"),
+        waves.stream().map(line -> word(line, 1)).distinct().sorted().toList());
+  }
+
+  private static String word(String line, int index) {
+    return Splitter.on(' ').splitToList(line).get(index);
   }
 }
