@@ -196,6 +196,12 @@ public final class SimRaft {
     member.votes = false;
   }
 
+  /** Returns what has the stopped members start from their states of now, and replay the rest. */
+  public Runnable saveStates() {
+    Saved state = backUp();
+    return () -> members.values().forEach(member -> member.saved = state);
+  }
+
   /** Returns what takes the group back to this moment, once all its members have stopped. */
   public Runnable copyFolders() {
     Image image = image();

@@ -8,12 +8,14 @@ import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.NodeHeartbeatReply;
 import aloof.proto.PartitionPieces;
+import aloof.proto.PieceRef;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogDeltas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
 import aloof.storage.load.Target;
+import aloof.storage.piece.PieceName;
 import aloof.task.Scheduler;
 import java.util.Collection;
 import java.util.List;
@@ -204,9 +206,31 @@ public final class CatalogCache {
     return view.partitions().keySet().containsAll(partitions);
   }
 
+  /**
+   * Throws if a file that its holders lack is listed only in an outdated view. Then it is not lost,
+   * and not worth a search of the whole bank.
+   */
+  void requireStillNeeded(PieceRef file) {
+    CatalogView now = latest(file.getBundle() ? List.of() : List.of(file.getPartition()));
+    List<PieceRef> listed =
+        file.getBundle()
+            ? now.head().getBundlesList()
+            : now.partition(file.getPartition()).getPiecesList();
+    PieceName name = PieceName.of(file);
+    if (now.ended(name.ticket()) && listed.stream().map(PieceName::of).noneMatch(name::equals)) {
+      throw new Unavailable("The bank's files changed meanwhile.");
+    }
+  }
+
+  /**
+   * A first view comes from a member that has caught up. One that has just started has the state
+   * that it last saved, whose files may be long gone. Histories have no order, so it also takes
+   * such a member to say which is the newer.
+   */
   private CatalogView refresh(CatalogQuery.Builder query, Collection<Integer> partitions) {
-    // Histories have no order, so only a member that has caught up can say which is the newer.
-    return refresh(view, query.clone(), partitions)
+    return Optional.of(view)
+        .filter(known -> known.head().getRevision() > 0)
+        .flatMap(known -> refresh(known, query.clone(), partitions))
         .or(() -> refresh(CatalogView.empty(), query.setLatest(true), partitions))
         .orElseThrow();
   }

@@ -45,7 +45,6 @@ public final class IndexFeed implements IndexedNode {
   private final Scheduler scheduler;
   private final Memo<Set<String>> names = new Memo<>();
   private final Memo<Map<String, BitSet>> erased = new Memo<>();
-  private volatile boolean caughtUp;
   private long countedBytes;
   private long countedAt;
   private long loadedAt;
@@ -72,20 +71,10 @@ public final class IndexFeed implements IndexedNode {
     loadedAt = countedAt - LULL.toNanos();
   }
 
-  /**
-   * A node that has just started may have heard only a member that is behind. Under that one's
-   * schema or placement it would drop what it has stored.
-   */
-  private CatalogView current(List<Integer> partitions) {
-    CatalogView view = caughtUp ? follower.current(partitions) : follower.latest(partitions);
-    caughtUp = true;
-    return view;
-  }
-
   /** Together those for which it is the first choice, then groups for which it is the second. */
   @Override
   public List<List<Integer>> shards() {
-    Placement placement = current(List.of()).placement();
+    Placement placement = follower.current(List.of()).placement();
     return Stream.concat(
             Stream.of(ranking(placement, 0)),
             Machines.byCopies(ranking(placement, 1), placement::holders).stream())
@@ -102,7 +91,7 @@ public final class IndexFeed implements IndexedNode {
 
   @Override
   public long revision(List<Integer> partitions) {
-    CatalogView view = current(partitions);
+    CatalogView view = follower.current(partitions);
     return view.head().getPosition()
         + view.head().getSchemas().getInForce().getVersion()
         + partitions.stream().mapToLong(p -> view.partition(p).getRevision()).sum();
@@ -110,7 +99,7 @@ public final class IndexFeed implements IndexedNode {
 
   @Override
   public Schema schema() {
-    return BankSchemas.inForce(current(List.of()).head());
+    return BankSchemas.inForce(follower.current(List.of()).head());
   }
 
   /** Fetching what is missing is left to the repair, which keeps to its pace. */
@@ -118,7 +107,7 @@ public final class IndexFeed implements IndexedNode {
   public Optional<Shard> newest(List<Integer> partitions) {
     // Other machines may spread and delete a bundle that this one's view still lists.
     return follower.retrying(
-        current(partitions), partitions, view -> newest(view, partitions, true));
+        follower.current(partitions), partitions, view -> newest(view, partitions, true));
   }
 
   /** Only where it answers for the partition does the node know the dead rows anyway. */
@@ -127,7 +116,7 @@ public final class IndexFeed implements IndexedNode {
     List<Integer> partitions = List.of(partition);
     boolean leads = follower.ledBy(self).contains(partition);
     return follower.retrying(
-        current(partitions), partitions, view -> newest(view, partitions, leads));
+        follower.current(partitions), partitions, view -> newest(view, partitions, leads));
   }
 
   private Optional<Shard> newest(CatalogView view, List<Integer> partitions, boolean joined) {
@@ -167,7 +156,7 @@ public final class IndexFeed implements IndexedNode {
 
   @Override
   public boolean hasSlices(List<Integer> partitions) {
-    CatalogView view = current(partitions);
+    CatalogView view = follower.current(partitions);
     return partitions.stream().anyMatch(p -> !view.bundles(p, Long.MAX_VALUE).isEmpty());
   }
 

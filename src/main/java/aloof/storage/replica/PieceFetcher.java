@@ -108,17 +108,21 @@ public final class PieceFetcher {
 
   /** Fetches one of {@link PieceLists#batches}, all of one partition. */
   void fetch(CatalogView view, List<PieceRef> batch, LongConsumer pacing) {
-    boolean paid = false;
-    List<BankMachine> sources = view.placement().ranked(batch.getFirst().getPartition());
+    int partition = batch.getFirst().getPartition();
+    int holders = view.placement().copies() - (view.placement().holds(self, partition) ? 1 : 0);
+    int asked = 0;
+    List<BankMachine> sources = view.placement().ranked(partition);
     for (BankMachine source : peers.bestFirst(sources, follower.down())) {
       List<PieceRef> wanted =
           missing(batch).stream().filter(ref -> misses.mayAsk(source.getName(), ref)).toList();
       if (!wanted.isEmpty() && !source.getName().equals(self)) {
-        if (!paid) {
+        if (asked == 0) {
           pacing.accept(PieceLists.bytes(wanted));
-          paid = true;
         }
         fetchFrom(source, missing(wanted));
+        if (++asked == holders) {
+          missing(batch).stream().findFirst().ifPresent(follower::requireStillNeeded);
+        }
       }
     }
     List<PieceRef> missing = missing(batch);

@@ -16,6 +16,7 @@ import aloof.storage.piece.Bundle;
 import aloof.storage.piece.Damage;
 import aloof.storage.piece.Packing;
 import aloof.storage.piece.Piece;
+import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -75,18 +77,25 @@ public final class SliceCache {
     endpoint.serve(BankCalls.SLICES, (_, query) -> cut(query));
   }
 
-  /** From those of the bundles that this node has sound. */
+  /** From those of the bundles that this node has sound, in their order, until it is full. */
   private BundleSlices cut(SliceQuery query) {
     Set<Integer> partitions = Set.copyOf(query.getPartitionsList());
-    var reply = BundleSlices.newBuilder();
+    List<BundleSlice> reply = new ArrayList<>();
     for (PieceRef bundle : query.getBundlesList()) {
+      if (isFull(reply)) {
+        break;
+      }
       try {
-        reply.addAllSlices(cut(bundle, partitions::contains));
+        reply.addAll(cut(bundle, partitions::contains));
       } catch (Damage _) {
         // The caller asks the next machine.
       }
     }
-    return reply.build();
+    return BundleSlices.newBuilder().addAllSlices(reply).build();
+  }
+
+  private static boolean isFull(List<BundleSlice> reply) {
+    return reply.stream().mapToLong(BundleSlice::getSerializedSize).sum() >= PieceBuilder.MAX_BYTES;
   }
 
   /** Keeps a bundle that was just stored, so that its check need not read it again. */
@@ -164,53 +173,73 @@ public final class SliceCache {
   }
 
   /**
-   * Asks each bundle's best machine, all at once, then the next best for the rest, and so on. A
-   * late one is waited for only once all holders have been asked, since a run may be waiting.
+   * Asks each bundle's best holder, all at once, then the next best for the rest. A late one is
+   * waited for only once all holders have been asked, since a run may be waiting. What is left is
+   * asked of each machine once, since going down each bundle's own order costs a bank's square.
    */
   private boolean fetch(CatalogView view, List<Integer> partitions, long position) {
+    Supplier<List<PieceRef>> missing = () -> missing(view, partitions, position);
     Map<Integer, List<BankMachine>> sources = new HashMap<>();
     List<CompletableFuture<Boolean>> asked = new ArrayList<>();
-    for (int rank = 0; rank < view.head().getLayout().getMachinesCount(); rank++) {
-      Map<String, SliceQuery.Builder> plan = new TreeMap<>();
-      for (PieceRef bundle : missing(view, partitions, position)) {
+    for (int rank = 0; rank < view.placement().copies(); rank++) {
+      Map<String, List<PieceRef>> plan = new TreeMap<>();
+      for (PieceRef bundle : missing.get()) {
         BankMachine source =
             sources
                 .computeIfAbsent(
                     bundle.getPartition(),
                     home -> peers.quickestFirst(view.placement(), home, follower.down()))
                 .get(rank);
-        plan.computeIfAbsent(
-                source.getAddress(), _ -> SliceQuery.newBuilder().addAllPartitions(partitions))
-            .addBundles(bundle);
+        plan.computeIfAbsent(source.getAddress(), _ -> new ArrayList<>()).add(bundle);
       }
       if (plan.isEmpty()) {
         return true;
       }
       List<CompletableFuture<Boolean>> calls = new ArrayList<>();
-      plan.forEach(
-          (address, query) -> calls.add(scheduler.fork("slices", () -> fetchFrom(address, query))));
+      plan.forEach((address, bundles) -> calls.add(ask(address, partitions, bundles)));
       asked.addAll(calls);
       if (rank < view.placement().copies() - 1) {
         scheduler.await(
             CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), peers.headStart());
-      } else {
-        while (!asked.isEmpty() && !missing(view, partitions, position).isEmpty()) {
-          scheduler.join(CompletableFuture.anyOf(asked.toArray(CompletableFuture<?>[]::new)));
-          asked.removeIf(CompletableFuture::isDone);
-        }
       }
     }
-    return false;
+    List<PieceRef> rest = awaitAnswers(asked, missing);
+    if (rest.isEmpty()) {
+      return true;
+    }
+    follower.requireStillNeeded(rest.getFirst());
+    for (BankMachine machine : view.head().getLayout().getMachinesList()) {
+      asked.add(ask(machine.getAddress(), partitions, rest));
+    }
+    return awaitAnswers(asked, missing).isEmpty();
   }
 
-  private boolean fetchFrom(String address, SliceQuery.Builder query) {
+  /** Returns what is still missing. */
+  private List<PieceRef> awaitAnswers(
+      List<CompletableFuture<Boolean>> asked, Supplier<List<PieceRef>> missing) {
+    while (!asked.isEmpty() && !missing.get().isEmpty()) {
+      scheduler.join(CompletableFuture.anyOf(asked.toArray(CompletableFuture<?>[]::new)));
+      asked.removeIf(CompletableFuture::isDone);
+    }
+    return missing.get();
+  }
+
+  private CompletableFuture<Boolean> ask(
+      String address, List<Integer> partitions, List<PieceRef> bundles) {
+    return scheduler.fork("slices", () -> fetchFrom(address, partitions, bundles));
+  }
+
+  private boolean fetchFrom(String address, List<Integer> partitions, List<PieceRef> bundles) {
     try {
-      for (List<PieceRef> batch : PieceLists.batches(List.copyOf(query.getBundlesList()))) {
-        var request = query.clearBundles().addAllBundles(batch).build();
-        peers
-            .call(address, BankCalls.SLICES, request, BankCalls.TRANSFER_TIMEOUT)
-            .getSlicesList()
-            .forEach(this::add);
+      for (List<PieceRef> rest = bundles; !rest.isEmpty(); ) {
+        var query = SliceQuery.newBuilder().addAllPartitions(partitions).addAllBundles(rest);
+        List<BundleSlice> reply =
+            peers
+                .call(address, BankCalls.SLICES, query.build(), BankCalls.TRANSFER_TIMEOUT)
+                .getSlicesList();
+        reply.forEach(this::add);
+        int served = isFull(reply) ? rest.indexOf(reply.getLast().getBundle()) + 1 : rest.size();
+        rest = rest.subList(served, rest.size());
       }
       return true;
     } catch (Unavailable _) {

@@ -223,6 +223,16 @@ final class SimBank {
     };
   }
 
+  /** Returns what restarts all machines, with the members' last saved states being those of now. */
+  Runnable restartFromHere() {
+    Runnable states = group.saveStates();
+    return () -> {
+      disks.keySet().forEach(this::cutPower);
+      states.run();
+      startAll();
+    };
+  }
+
   /** No member begins a new history by itself any more, as if they were slow to. */
   void hideRestarts() {
     group.hideRestarts();
