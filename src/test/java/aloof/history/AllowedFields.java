@@ -55,7 +55,7 @@ final class AllowedFields {
           "Answers answers",
           "Bins bins counts",
           "Distances counts squares uppers",
-          "Vouchers handles needs sizes squares counts rings radii more",
+          "Vouchers proofs more",
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records window records_in_window own_digest own_length own_cutoff lateness",
           "Lateness records later_records places",

@@ -3,6 +3,7 @@ package aloof.history;
 import aloof.gateway.TrafficRecord;
 import aloof.proto.BankReply;
 import aloof.proto.Crossing;
+import aloof.solve.proof.Pages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ final class Checker {
     if (reply.getAdvance().getBatch().getFrom() > 0) {
       findings.count("wider probes", 1);
     }
-    int confirmed = crossing.getReceived().getSolve().getConfirm().getHandlesCount();
+    int confirmed = Pages.count(crossing.getReceived().getSolve().getConfirm());
     if (confirmed > 0) {
       findings.count("proofs confirmed", confirmed);
     }

@@ -161,8 +161,8 @@ public final class PlantedBugs {
           "a proof that counts a record as its own neighbor",
           new Edit(
               "solve/proof/WitnessCounts.java",
-              "return count > k",
-              "return count >= Math.max(2, k)"));
+              "return found > k",
+              "return found >= Math.max(2, k)"));
 
   static final List<Variant> BUGS =
       List.of(

@@ -12,8 +12,8 @@ import aloof.model.Schema;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.TimeWindow;
-import aloof.proto.Vouchers;
 import aloof.solve.consortium.Outcome;
+import aloof.solve.proof.Pages;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
@@ -21,7 +21,6 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -262,6 +261,36 @@ class ProofPropertiesTest {
   }
 
   @Test
+  void aDayChecksOnlyTheGroupsAndItsRunLeavesTheOtherProofsToBeFollowed() {
+    Consortium banks = new Consortium(1, 30);
+    banks.night();
+    Set<Long> all = vouchedFor(banks, banks::night);
+    double[] values = banks.random.doubles(FEATURES).toArray();
+    var dated = MemoryRows.of("dated", FEATURES, new long[] {-1}, values).at(new long[1]);
+    banks.solver.data.getFirst().getFirst().add(new LiveRows(dated, new BitSet()));
+    banks.past.add(banks.state());
+    banks.solver.positions = _ -> banks.past.size();
+    var window = TimeWindow.newBuilder().setSince(0).setUntil(1);
+    var day = Question.newBuilder().setTop(1).setNeighbors(K).setWindow(window);
+    Set<Long> groups = vouchedFor(banks, () -> banks.solver.run(day).list());
+    assertTrue(groups.size() >= GROUPS && groups.size() + TOP <= all.size(), groups + " of " + all);
+    banks.compact();
+    assertEquals(Set.of(), Sets.difference(all, vouchedFor(banks, banks::night)));
+  }
+
+  /** The proofs that any bank has witnesses of in a run. */
+  private static Set<Long> vouchedFor(Consortium banks, Runnable run) {
+    Set<Long> handles = ConcurrentHashMap.newKeySet();
+    banks.solver.listener =
+        (_, reply) ->
+            Pages.proofs(reply.getVouchers()).stream()
+                .filter(proof -> !proof.rings().isEmpty())
+                .forEach(proof -> handles.add(proof.handle()));
+    run.run();
+    return Set.copyOf(handles);
+  }
+
+  @Test
   void aRunThatIsSetAsideFoundsProofsForTheNight() {
     Consortium banks = new Consortium(1, 30);
     banks.solver.run(Question.newBuilder().setTop(TOP).setNeighbors(K).setAside(true)).list();
@@ -293,7 +322,7 @@ class ProofPropertiesTest {
     banks.solver.listener =
         (_, reply) ->
             groups.add(
-                Collections.frequency(reply.getVouchers().getNeedsList(), Vouchers.Need.MEMBERS));
+                Pages.proofs(reply.getVouchers()).stream().filter(Pages.Proof::members).count());
     banks.night();
     return groups.sum() >= GROUPS;
   }
@@ -418,7 +447,10 @@ class ProofPropertiesTest {
     consortium.cap = Long.MAX_VALUE;
     consortium.generate(new Generator(Workload.named(workload), 9, 12_000, 3, false));
     Set<Long> kept = ConcurrentHashMap.newKeySet();
-    consortium.listener = (_, reply) -> kept.addAll(reply.getVouchers().getSquaresList());
+    consortium.listener =
+        (_, reply) ->
+            Pages.rings(reply.getVouchers())
+                .forEach(ring -> kept.add(Long.reverse(Double.doubleToLongBits(ring.square()))));
     for (int night = 0; night < 2; night++) {
       consortium.run(Question.newBuilder().setTop(400).setNeighbors(K)).list();
     }

@@ -9,6 +9,7 @@ import aloof.proto.Inquiry;
 import aloof.proto.Points;
 import aloof.proto.Sealed;
 import aloof.proto.Vouchers;
+import aloof.solve.proof.Pages;
 import aloof.solve.proof.Rings;
 import com.google.common.primitives.Doubles;
 import java.util.HashMap;
@@ -71,16 +72,14 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
             .filter(record -> record.bank().equals(bank))
             .map(SolverPropertiesTest.Stored::point)
             .toList();
-    long handle = 0;
-    for (int proof = 0, ring = 0; proof < vouchers.getHandlesCount(); proof++) {
-      handle += vouchers.getHandles(proof);
+    for (Pages.Proof proof : Pages.proofs(vouchers)) {
+      long handle = proof.handle();
       double[] center = byHandle.get(handle);
       if (center == null) {
         // A record may cite a candidate that never got a proof. Nothing may count for that.
-        if (vouchers.getSizes(proof) > 0 || vouchers.getNeeds(proof) != Vouchers.Need.MEMBERS) {
+        if (!proof.rings().isEmpty() || !proof.members()) {
           miscounts.add(bank + " vouches for " + handle + ", which nobody has claimed");
         }
-        ring += vouchers.getSizes(proof);
         continue;
       }
       double[] squares =
@@ -88,12 +87,13 @@ final class VoucherWatch implements BiConsumer<BankRequest, BankReply> {
               .mapToDouble(point -> Score.squaredDistance(center, point))
               .sorted()
               .toArray();
-      if (vouchers.getNeeds(proof) == Vouchers.Need.CENTER && Squares.radius(squares, 1) > 0) {
+      if (proof.center() && Squares.radius(squares, 1) > 0) {
         miscounts.add(bank + " has no record at the center of " + handle);
       }
-      for (int end = ring + vouchers.getSizes(proof), counted = 0; ring < end; ring++) {
-        counted += vouchers.getCounts(ring);
-        double kept = Double.longBitsToDouble(Long.reverse(vouchers.getSquares(ring)));
+      int counted = 0;
+      for (Pages.Ring ring : proof.rings()) {
+        counted += ring.count();
+        double kept = ring.square();
         int label = Math.getExponent(kept) - 512;
         if (Squares.radius(squares, counted) > (label < 0 ? kept : rings.get(handle).get(label))) {
           miscounts.add(bank + " counts too many around " + handle);

@@ -9,18 +9,13 @@ import aloof.proto.Batch;
 import aloof.proto.BeginReply;
 import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
-import aloof.proto.Confirm;
 import aloof.proto.Done;
 import aloof.proto.EntryMessage;
 import aloof.proto.Inquiries;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.proto.ShardRequest;
-import aloof.proto.Vouch;
-import aloof.proto.Vouchers;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
-import aloof.solve.proof.WitnessCounts;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
 import aloof.solve.protocol.Tallies;
@@ -50,6 +45,7 @@ final class BankWaves extends BankPart {
   private final Published published;
   private final Forecast forecast;
   private final Chooser chooser;
+  private final BankProofs proofs;
   private final Keepsakes keepsakes;
   private final Answerer answerer;
   private final Shrinkage shrinkage = new Shrinkage();
@@ -81,6 +77,7 @@ final class BankWaves extends BankPart {
             gate::room,
             allowed);
     chooser = new Chooser(view, question, contenders, home, gate, forecast, shrinkage);
+    proofs = new BankProofs(question, ring, view.scheduler());
     keepsakes = new Keepsakes(view, question, ring, contenders, published);
     answerer = new Answerer(view, ring, this::publish);
   }
@@ -93,11 +90,19 @@ final class BankWaves extends BankPart {
   @Override
   BankReply.Builder ownStep(BankRequest request, BankReply.Builder reply) {
     if (request.hasConfirm()) {
-      confirm(request.getConfirm());
+      proofs.confirm(request.getConfirm());
+      if (request.getConfirm().getLast()) {
+        var _ =
+            turns.take(
+                () -> {
+                  inflow.checked();
+                  return true;
+                });
+      }
       return reply.setDone(Done.getDefaultInstance());
     }
     return request.hasVouch()
-        ? reply.setVouchers(vouch(request.getVouch()))
+        ? reply.setVouchers(proofs.vouch(request.getVouch()))
         : super.ownStep(request, reply);
   }
 
@@ -118,40 +123,6 @@ final class BankWaves extends BankPart {
     }
     if (showsAll || 4 * shown.bound() >= view.k() * reach) {
       published.add(shown);
-    }
-  }
-
-  /** The bank confirms its own proofs by itself, and only the counts of the shared ones leave. */
-  private Vouchers vouch(Vouch request) {
-    if (request.getAfter() > 0) {
-      return count(request.getAfter());
-    }
-    CompletableFuture<Vouchers> shared = view.scheduler().fork("count witnesses", () -> count(0));
-    for (long after = Long.MIN_VALUE; after < 0; ) {
-      Vouchers own = count(after);
-      Confirm.Builder holding = WitnessCounts.confirm(own, own, view.k());
-      if (holding.getHandlesCount() > 0) {
-        confirm(holding.build());
-      }
-      after = own.getMore() ? WitnessCounts.last(own) : 0;
-    }
-    return view.scheduler().join(shared);
-  }
-
-  private Vouchers count(long after) {
-    return ring.everywhere(ShardRequest.newBuilder().setVouch(Vouch.newBuilder().setAfter(after)))
-        .getVouchers();
-  }
-
-  private void confirm(Confirm page) {
-    var _ = ring.everywhere(ShardRequest.newBuilder().setConfirm(page));
-    if (page.getLast()) {
-      var _ =
-          turns.take(
-              () -> {
-                inflow.checked();
-                return true;
-              });
     }
   }
 

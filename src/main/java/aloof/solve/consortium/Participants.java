@@ -14,6 +14,7 @@ import aloof.proto.Vouch;
 import aloof.proto.Vouchers;
 import aloof.proto.Wave;
 import aloof.proto.WaveReport;
+import aloof.solve.proof.Confirmations;
 import aloof.solve.proof.WitnessCounts;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Nodes;
@@ -116,15 +117,15 @@ final class Participants {
           withAll(bank -> calls.ask(bank, BankRequest.newBuilder().setVouch(vouch)).getVouchers());
       Vouchers all = WitnessCounts.sum(byBank, question.getNeighbors());
       next = all.getMore() ? WitnessCounts.last(all) : 0;
-      var proven = new WitnessCounts.Proven(all, question.getNeighbors());
-      holding += proven.confirm(all).getHandlesCount();
+      var proven = new Confirmations(all, question.getNeighbors());
+      holding += proven.holding();
       var _ =
           withAll(
               bank ->
                   calls.ask(
                       bank,
                       BankRequest.newBuilder()
-                          .setConfirm(proven.confirm(byBank.get(bank)).setLast(!all.getMore()))));
+                          .setConfirm(proven.of(byBank.get(bank)).setLast(!all.getMore()))));
     } while (next != 0);
 
     return holding;

@@ -48,6 +48,11 @@ final class LiveParts {
         : new LiveParts(table, schema, neighborhood.in(List.copyOf(snapshot.values())));
   }
 
+  /** The same for only some proofs, by their rising handles. */
+  LiveParts only(long[] handles) {
+    return new LiveParts(table.only(handles), schema, List.copyOf(snapshot.values()));
+  }
+
   /** Whether the snapshot holds a part's record. */
   boolean isLive(int part) {
     LiveRows piece = pieces[table.piece(part)];

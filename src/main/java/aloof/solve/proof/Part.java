@@ -30,7 +30,11 @@ record Part(long handle, Role role, PieceId piece, int row, long print, long val
     static final ImmutableList<Role> ALL = ImmutableList.copyOf(values());
 
     boolean isWitness() {
-      return this == WITNESS || this == MEMBER || this == TWIN;
+      return this == WITNESS || isInGroup();
+    }
+
+    boolean isInGroup() {
+      return this == MEMBER || this == TWIN;
     }
   }
 

@@ -1,8 +1,8 @@
 package aloof.solve.proof;
 
 import aloof.proto.Vouchers;
-import aloof.proto.Vouchers.Need;
 import aloof.solve.proof.Part.Role;
+import aloof.solve.proof.WitnessCounts.Need;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

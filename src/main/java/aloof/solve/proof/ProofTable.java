@@ -14,6 +14,8 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.LongArrayList;
+import org.apache.lucene.internal.hppc.LongHashSet;
 
 /**
  * The {@link Part}s that one partition's records have in all proofs, by rising handle, at 32 bytes
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  * Immutable.
  */
 final class ProofTable {
-  static final ProofTable EMPTY = new ProofTable(List.of(), new long[0], 0);
+  static final ProofTable EMPTY = new ProofTable(List.of(), new long[0], Age.NEW);
 
   /**
    * A part goes once this many snapshots in a row had no use for it, which outlasts their reruns.
@@ -46,13 +48,20 @@ final class ProofTable {
 
   private final long[] words;
 
-  /** The snapshot at which its parts last aged. */
-  private final long agedAt;
+  /**
+   * @param snapshot the one at which its parts last aged
+   * @param unseen how many in a row, up to that one, have checked only the groups' proofs
+   */
+  private record Age(long snapshot, long unseen) {
+    static final Age NEW = new Age(0, 0);
+  }
 
-  private ProofTable(List<PieceId> pieces, long[] words, long agedAt) {
+  private final Age age;
+
+  private ProofTable(List<PieceId> pieces, long[] words, Age age) {
     this.pieces = pieces;
     this.words = words;
-    this.agedAt = agedAt;
+    this.age = age;
   }
 
   int size() {
@@ -126,7 +135,7 @@ final class ProofTable {
     }
     Arrays.sort(added, (a, b) -> compare(a, 0, b));
     return new ProofTable(
-        List.copyOf(numbers.keySet()), added.length == 0 ? words : merge(added), agedAt);
+        List.copyOf(numbers.keySet()), added.length == 0 ? words : merge(added), age);
   }
 
   private long[] merge(long[][] added) {
@@ -163,20 +172,51 @@ final class ProofTable {
     return length == words.length ? words : Arrays.copyOf(words, length);
   }
 
-  /** Renews the parts that a run has used. The others age, once for each newer snapshot. */
-  ProofTable aged(long snapshot, IntPredicate used) {
-    int step = snapshot > agedAt ? 1 : 0;
+  /**
+   * Renews the parts that a run has used. The others age, once for each newer snapshot. Those that
+   * a run hasn't checked age only at the next that does, so that they are still followed until
+   * then, but they go as soon.
+   */
+  ProofTable aged(long snapshot, boolean checkedAll, IntPredicate used) {
+    int step = snapshot > age.snapshot ? 1 : 0;
+    long unseen = snapshot < age.snapshot ? 0 : age.unseen + step;
     long[] kept =
         withPlaces(
             part -> {
               long place = words[part * WORDS + PLACE];
-              return used.test(part)
-                  ? place & ~IDLE
-                  : idle(part) + step > MOST_IDLE ? -1 : place + step;
+              if (used.test(part)) {
+                return place & ~IDLE;
+              }
+              Role role = roleAt(place);
+              boolean alwaysChecked = role.isInGroup() || role == Role.HINT;
+              long steps = alwaysChecked ? step : unseen;
+              if (idle(part) + steps > MOST_IDLE) {
+                return -1;
+              }
+              return alwaysChecked || checkedAll ? place + steps : place;
             });
-    return step == 0 && Arrays.equals(kept, words)
-        ? this
-        : new ProofTable(pieces, kept, Math.max(agedAt, snapshot));
+    Age now = snapshot < age.snapshot ? age : new Age(snapshot, checkedAll ? 0 : unseen);
+    return now.equals(age) && Arrays.equals(kept, words) ? this : new ProofTable(pieces, kept, now);
+  }
+
+  /** Adds the handles of the groups that it has members of. */
+  void addGroups(LongHashSet handles) {
+    for (int part = 0; part < size(); part++) {
+      if (role(part).isInGroup()) {
+        handles.add(handle(part));
+      }
+    }
+  }
+
+  /** The parts of some proofs, by their rising handles. */
+  ProofTable only(long[] handles) {
+    var kept = new LongArrayList();
+    for (long handle : handles) {
+      for (int part = after(handle - 1); part < size() && handle(part) == handle; part++) {
+        kept.add(words, part * WORDS, WORDS);
+      }
+    }
+    return new ProofTable(pieces, kept.toArray(), age);
   }
 
   /** Without some pieces, and without some parts of the others. */
@@ -196,7 +236,7 @@ final class ProofTable {
                     ? -1
                     : words[part * WORDS + PLACE]
                         + ((numbers[piece(part)] - piece(part)) << PIECE_SHIFT));
-    return new ProofTable(left, kept, agedAt);
+    return new ProofTable(left, kept, age);
   }
 
   /** Gives each part a new place, or -1 to drop it. */
@@ -217,13 +257,15 @@ final class ProofTable {
   ArrayWriter write(ArrayWriter out) {
     out.number(pieces.size());
     pieces.forEach(piece -> out.text(piece.schema()).text(piece.name()));
-    return out.longs(words).longs(new long[] {agedAt});
+    return out.longs(words).longs(new long[] {age.snapshot, age.unseen});
   }
 
   static ProofTable read(ArrayReader in) {
-    return new ProofTable(
-        Stream.generate(() -> new PieceId(in.text(), in.text())).limit(in.number()).toList(),
-        in.longs(),
-        in.longs()[0]);
+    List<PieceId> pieces =
+        Stream.generate(() -> new PieceId(in.text(), in.text())).limit(in.number()).toList();
+    long[] words = in.longs();
+    // Up to 0.6.0 there was only the snapshot.
+    long[] age = Arrays.copyOf(in.longs(), 2);
+    return new ProofTable(pieces, words, new Age(age[0], age[1]));
   }
 }

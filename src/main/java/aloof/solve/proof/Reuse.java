@@ -18,6 +18,14 @@ public final class Reuse {
             && (double) window.getUntil() - window.getSince() > OVER_A_DAY.toMillis());
   }
 
+  /**
+   * Whether it checks lone records' proofs as well as groups'. Each bounds only the few records
+   * that it was made for, which are not in a later day's window. See journal/checking-proofs.md.
+   */
+  public static boolean checksAll(Question question) {
+    return servesAgain(question) || !question.getWindow().hasUntil();
+  }
+
   /** Whether the next like run goes on from where this one ends at a limit. */
   public static boolean goesOn(Question question) {
     return question.getMethod() == Question.Method.LADDER

@@ -15,7 +15,7 @@ import java.util.List;
  * @param bound what they prove of the center while all witnesses live
  */
 public record Rings(List<Double> squares, double bound) {
-  private static final int MOST = 8;
+  static final int MOST = 8;
 
   /** The exponent of the first {@link #label}. */
   private static final int LABELS = 512;
@@ -164,15 +164,12 @@ public record Rings(List<Double> squares, double bound) {
    * between records, so it stays true if the candidate's radii are lost.
    */
   static double label(int ring) {
-    return Math.scalb(1.0, LABELS + ring);
+    return Double.longBitsToDouble((long) (Double.MAX_EXPONENT + LABELS + ring) << EXACT);
   }
 
-  /**
-   * A witness's square, given different rising radii of its proof. If some are lost, it only gets a
-   * later one.
-   */
-  static double square(double kept, double[] radii) {
-    int ring = Math.getExponent(kept) - LABELS;
-    return ring >= 0 && ring < radii.length ? radii[ring] : kept;
+  /** The ring that a {@link #label} stands for, or -1 for a true square. */
+  static int ring(double kept) {
+    int ring = (int) (Double.doubleToRawLongBits(kept) >>> EXACT) - Double.MAX_EXPONENT - LABELS;
+    return ring >= 0 && ring < MOST ? ring : -1;
   }
 }

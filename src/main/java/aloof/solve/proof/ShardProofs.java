@@ -24,6 +24,7 @@ import aloof.solve.protocol.Bounded;
 import aloof.task.Scheduler;
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -121,6 +122,19 @@ public final class ShardProofs {
     return all;
   }
 
+  /** The parts of the proofs that the question checks. A group's center has members beside it. */
+  private List<LiveParts> usable() {
+    List<LiveParts> all = tables();
+    if (Reuse.checksAll(question)) {
+      return all;
+    }
+    LongHashSet groups = new LongHashSet();
+    all.forEach(parts -> parts.table.addGroups(groups));
+    long[] handles = groups.toArray();
+    Arrays.sort(handles);
+    return all.stream().map(parts -> parts.only(handles)).toList();
+  }
+
   public Covers covers() {
     return covers;
   }
@@ -132,12 +146,12 @@ public final class ShardProofs {
 
   public Vouchers vouch(Vouch request) {
     return PartCounter.count(
-        tables().stream().map(parts -> parts.in(neighborhood)).toList(), request.getAfter(), k);
+        usable().stream().map(parts -> parts.in(neighborhood)).toList(), request.getAfter(), k);
   }
 
   public void confirm(Confirm page) {
-    for (LiveParts parts : page.getHandlesCount() == 0 ? List.<LiveParts>of() : tables()) {
-      cover(parts, page);
+    if (!page.getProofs().isEmpty()) {
+      cover(usable(), page);
     }
     // A run without some banks misses their witnesses, and one that is aside may be of any
     // snapshot.
@@ -152,40 +166,66 @@ public final class ShardProofs {
     }
   }
 
-  private synchronized void cover(LiveParts parts, Confirm page) {
-    ProofTable table = parts.table;
-    int[] firstRefs = firstRefs(table);
-    int part = table.after(page.getHandles(0) - 1);
-    long handle = 0;
-    for (int i = 0; i < page.getHandlesCount(); i++) {
-      handle += page.getHandles(i);
-      while (part < table.size() && table.handle(part) < handle) {
+  /** The partitions go side by side, so that the page is read once. */
+  private synchronized void cover(List<LiveParts> partitions, Confirm page) {
+    Coverer[] coverers = partitions.stream().map(Coverer::new).toArray(Coverer[]::new);
+    for (var proof = new Confirmations.Reader(page); proof.next(); ) {
+      for (Coverer coverer : coverers) {
+        if (coverer.handle <= proof.handle) {
+          coverer.cover(proof);
+        }
+      }
+    }
+  }
+
+  /** Goes through one partition's parts. */
+  private final class Coverer {
+    private final LiveParts parts;
+    private final ProofTable table;
+    private final int[] firstRefs;
+    private int part;
+
+    /** No part that is left has a lower one. */
+    long handle = Long.MIN_VALUE;
+
+    Coverer(LiveParts parts) {
+      this.parts = parts;
+      table = parts.table;
+      firstRefs = firstRefs(table);
+    }
+
+    void cover(Confirmations.Reader proof) {
+      while (part < table.size() && table.handle(part) < proof.handle) {
         part++;
       }
       int first = part;
-      double reach = Math.sqrt(WitnessCounts.unpack(page.getReaches(i)));
-      double bound = WitnessCounts.unpack(page.getBounds(i));
-      for (; part < table.size() && table.handle(part) == handle; part++) {
+      for (; part < table.size() && table.handle(part) == proof.handle; part++) {
         Role role = table.role(part);
         if (role != Role.WITNESS && role != Role.RING && parts.isLive(part)) {
-          int ref = firstRefs[table.piece(part)] + table.row(part);
-          double square = Double.longBitsToDouble(table.value(part));
-          if (bound < Double.POSITIVE_INFINITY && role == Role.CENTER) {
-            covers.center(ref, bound);
-          } else if (bound < Double.POSITIVE_INFINITY
-              && (role != Role.TWIN || page.getPresent(i))) {
-            covers.seat(ref, seat(role == Role.MEMBER ? handle : 0, bound, reach, square));
-          }
-          if (role == Role.CITER && page.getPresent(i) && neighborhood.holdsAll()) {
-            citations.add(ref, handle, square);
-          }
+          coverPart(proof, role);
         }
       }
-      if (part > first && page.getPresent(i)) {
-        present.add(handle);
+      handle = part < table.size() ? table.handle(part) : Long.MAX_VALUE;
+      if (part > first && proof.present) {
+        present.add(proof.handle);
       }
-      if (part > first && (!page.getPresent(i) || bound < Double.POSITIVE_INFINITY)) {
-        confirmed.add(handle);
+      if (part > first && (!proof.present || proof.bound < Double.POSITIVE_INFINITY)) {
+        confirmed.add(proof.handle);
+      }
+    }
+
+    private void coverPart(Confirmations.Reader proof, Role role) {
+      int ref = firstRefs[table.piece(part)] + table.row(part);
+      double square = Double.longBitsToDouble(table.value(part));
+      boolean bounded = proof.bound < Double.POSITIVE_INFINITY;
+      if (bounded && role == Role.CENTER) {
+        covers.center(ref, proof.bound);
+      } else if (bounded && (role != Role.TWIN || proof.present)) {
+        long joinable = role == Role.MEMBER ? proof.handle : 0;
+        covers.seat(ref, seat(joinable, proof.bound, Math.sqrt(proof.reach), square));
+      }
+      if (role == Role.CITER && proof.present && neighborhood.holdsAll()) {
+        citations.add(ref, proof.handle, square);
       }
     }
   }
@@ -227,6 +267,7 @@ public final class ShardProofs {
     ProofTable table = parts.table;
     return table.aged(
         question.getSnapshot(),
+        Reuse.checksAll(question),
         part ->
             parts.isLive(part)
                 && switch (table.role(part)) {

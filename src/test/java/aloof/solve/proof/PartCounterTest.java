@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.proto.Vouchers;
-import aloof.proto.Vouchers.Need;
 import aloof.solve.MemoryRows;
 import aloof.solve.proof.Part.Role;
+import com.google.common.collect.Lists;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +35,7 @@ class PartCounterTest {
 
   @Test
   void aFullPageEndsWithAWholeProof() {
-    int proofs = 140_000;
+    int proofs = WitnessCounts.PAGE + 9_000;
     LiveParts one =
         partition(
             LongStream.rangeClosed(1, proofs).mapToObj(h -> part(h, Role.WITNESS, 0)).toList());
@@ -43,9 +43,9 @@ class PartCounterTest {
     Vouchers second = PartCounter.count(List.of(one, one), WitnessCounts.last(first), 5);
     assertTrue(first.getMore());
     assertFalse(second.getMore());
-    assertEquals(proofs, first.getHandlesCount() + second.getHandlesCount());
-    assertEquals(Set.of(2), Set.copyOf(first.getCountsList()));
-    assertEquals(Set.of(2), Set.copyOf(second.getCountsList()));
+    assertEquals(proofs, Pages.proofs(first).size() + Pages.proofs(second).size());
+    assertEquals(Set.of(2), Set.copyOf(counts(first)));
+    assertEquals(Set.of(2), Set.copyOf(counts(second)));
   }
 
   @Test
@@ -56,15 +56,26 @@ class PartCounterTest {
             partition(
                 List.of(
                     part(7, Role.MEMBER, 1), part(7, Role.WITNESS, DEAD), part(7, Role.CITER, 0))));
-    assertEquals(List.of(-3L), PartCounter.count(shard, Long.MIN_VALUE, 5).getHandlesList());
-    assertEquals(List.of(2), PartCounter.count(shard, 0, 5).getCountsList());
+    assertEquals(
+        List.of(-3L),
+        Lists.transform(
+            Pages.proofs(PartCounter.count(shard, Long.MIN_VALUE, 5)), Pages.Proof::handle));
+    assertEquals(List.of(2), counts(PartCounter.count(shard, 0, 5)));
   }
 
   @Test
   void aRowIsTheCenterOfOneProofInASeriesAlsoAcrossPages() {
     List<LiveParts> shard =
         List.of(partition(List.of(part(1, Role.CENTER, 0), part(2, Role.CENTER, 0))));
-    assertEquals(List.of(Need.CENTER, Need.MEMBERS), PartCounter.count(shard, 0, 5).getNeedsList());
-    assertEquals(List.of(Need.MEMBERS), PartCounter.count(shard, 1, 5).getNeedsList());
+    var rings = List.<Pages.Ring>of();
+    var second = new Pages.Proof(2, false, true, rings);
+    assertEquals(
+        List.of(new Pages.Proof(1, true, false, rings), second),
+        Pages.proofs(PartCounter.count(shard, 0, 5)));
+    assertEquals(List.of(second), Pages.proofs(PartCounter.count(shard, 1, 5)));
+  }
+
+  private static List<Integer> counts(Vouchers page) {
+    return Lists.transform(Pages.rings(page), Pages.Ring::count);
   }
 }

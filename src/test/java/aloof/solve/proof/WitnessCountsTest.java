@@ -4,8 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.Vouchers;
-import aloof.proto.Vouchers.Need;
 import aloof.rpc.Network;
+import aloof.solve.proof.WitnessCounts.Need;
+import com.google.common.collect.Lists;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,8 @@ class WitnessCountsTest {
     Vouchers page = counts.toMessage();
     assertTrue(page.getSerializedSize() < Network.MAX_MESSAGE_BYTES);
     assertTrue(page.getMore());
-    assertEquals(Set.of(k + 1), Set.copyOf(page.getSizesList()));
+    assertEquals(
+        Set.of(k + 1),
+        Set.copyOf(Lists.transform(Pages.proofs(page), proof -> proof.rings().size())));
   }
 }
