@@ -57,6 +57,13 @@ public final class HomeBounds {
   /** Records to take from the index at once, which bounds the memory of the rungs below. */
   private static final int TURN_BEAM = 32_768;
 
+  /**
+   * A lift of this width hands over all that it is asked for, since one that falls short is
+   * followed by a far wider one. It goes in turns of this size while most get through, so that it
+   * takes few records up the rungs that it won't need.
+   */
+  private static final int WIDE_BEAM = 4096;
+
   /** Probes some of the near sections. */
   interface Prober {
     ShardReply probe(ShardSearch search, List<Section> span, int from);
@@ -163,10 +170,11 @@ public final class HomeBounds {
     follow(order.getNearList());
     lent.follow(order.getNearList(), prober);
     double floor = Math.max(order.getFloor(), cutoff.score());
-    long enough = handed.size() + Math.ceilDiv(order.getBeam(), 2L);
-    for (int beam = Math.min(order.getBeam(), TURN_BEAM);
-        handed.size() < enough;
-        beam = Math.min(2 * beam, TURN_BEAM)) {
+    boolean wide = order.getBeam() >= WIDE_BEAM;
+    long enough = handed.size() + Math.ceilDiv(order.getBeam(), wide ? 1L : 2L);
+    for (int beam = Math.min(order.getBeam(), wide ? WIDE_BEAM : TURN_BEAM);
+        handed.size() < enough; ) {
+      int before = handed.size();
       take(floor, beam);
       for (int step = 0; step < REACHES.length; step++) {
         // Four times the sections let half as many through, as in the rest of the funnel.
@@ -186,6 +194,7 @@ public final class HomeBounds {
       if (rest() < floor) {
         return;
       }
+      beam = wide && 2 * (handed.size() - before) > beam ? beam : Math.min(2 * beam, TURN_BEAM);
     }
   }
 

@@ -23,10 +23,13 @@ import java.lang.reflect.Proxy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard whose piece fails one read. */
 class ShardRunTest {
@@ -60,8 +63,12 @@ class ShardRunTest {
                   }
                   return method.invoke(rows, args);
                 });
+    return shard(flaky);
+  }
+
+  private ShardRun shard(Rows rows) {
     Schema schema = Schema.numbered(1, false);
-    List<LiveRows> pieces = List.of(new LiveRows(flaky, new BitSet()));
+    List<LiveRows> pieces = List.of(new LiveRows(rows, new BitSet()));
     Index index = Index.build(schema.scales(), pieces, scheduler);
     Question question = Question.newBuilder().setTop(3).setNeighbors(50).build();
     return new ShardRun(
@@ -89,6 +96,18 @@ class ShardRunTest {
     damaged.set(true);
     assertThrows(Unavailable.class, () -> climb(shard));
     assertThrows(Unavailable.class, () -> climb(shard));
+  }
+
+  /** One that falls short by a few would be followed by one of four times the width. */
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 9000, 13_000})
+  void aWideLiftHandsOverAllItIsAskedForAndFewMore(int beam) {
+    double[] values = new SplittableRandom(1).doubles(40_000).map(Math::log).toArray();
+    ShardRun shard =
+        shard(MemoryRows.of("all", 1, LongStream.range(0, values.length).toArray(), values));
+    var lift = ShardRequest.newBuilder().setLift(ShardLift.newBuilder().setBeam(beam)).build();
+    int handed = shard.lift(lift, (_, _, _) -> fail()).getLifted().getHanded();
+    assertTrue(beam <= handed && handed < beam + 5000, handed + " were handed over.");
   }
 
   @Test
