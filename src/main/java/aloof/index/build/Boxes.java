@@ -8,7 +8,9 @@ import static aloof.kernel.Tables.ROWS;
 import aloof.kernel.BlockLayout;
 import aloof.kernel.Tables;
 import aloof.task.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Some of an index's rows again, in tiles and groups of tiles with tight boxes: see {@link Tables}.
@@ -20,6 +22,11 @@ public final class Boxes {
 
   /** The rows of one task. */
   private static final int PORTION = 4 * GROUP_ROWS;
+
+  /** At most one row in this many is also held in {@link #plain}. */
+  private static final int PLAIN_ONE_IN = 16;
+
+  private record Stored(int number, float[] values) {}
 
   /** The rows to hold, by their numbers. Safe for many threads. */
   public interface Source {
@@ -37,7 +44,8 @@ public final class Boxes {
   }
 
   public interface Position {
-    void accept(int number, float[] values);
+    /** {@code stored} says that they are from the stored values, since its codes are too coarse. */
+    void accept(int number, float[] values, boolean stored);
   }
 
   /** The cells that its rows were encoded in, which the index may since have replaced. */
@@ -52,8 +60,11 @@ public final class Boxes {
   /** A head for each group's tiles, and then one for each {@code ROWS} groups. */
   public final byte[] heads;
 
-  /** Row-major, and with the cell in place of the norm. */
+  /** Row-major. In place of the norm is the cell, or the complement of a row's number in plain. */
   public final int[] fields;
+
+  /** The positions of rows whose codes are too coarse. */
+  public final float[] plain;
 
   private final int features;
 
@@ -64,7 +75,8 @@ public final class Boxes {
     rows = source.count();
     tileCount = Math.ceilDiv(rows, ROWS);
     tiles = new byte[tileCount * ROWS * features];
-    ranges = encode(grid, source, scheduler);
+    List<Stored> stored = new ArrayList<>();
+    ranges = encode(grid, source, stored, scheduler);
     int[] places = new int[rows];
     BoxSorter sorter = new BoxSorter(features, tiles, rows, ranges);
     sorter.sort(scheduler);
@@ -84,11 +96,17 @@ public final class Boxes {
           fields[at + layout.normField()] = cell;
         };
     scheduler.parallel(portions(), p -> source.blocks(p * PORTION, end(p), copy));
+    plain = layout.newRows(stored.size());
+    for (int i = 0; i < stored.size(); i++) {
+      System.arraycopy(stored.get(i).values, 0, plain, i * layout.stride(), features);
+      fields[places[stored.get(i).number] * layout.fields() + layout.normField()] = ~i;
+    }
   }
 
   /** What a row takes, also while it is built. */
   public static int rowBytes(BlockLayout layout) {
-    return layout.features() + Integer.BYTES * (layout.fields() + 4);
+    return layout.features()
+        + Integer.BYTES * (layout.fields() + 4 + layout.stride() / PLAIN_ONE_IN);
   }
 
   private int portions() {
@@ -100,7 +118,7 @@ public final class Boxes {
   }
 
   /** Leaves the bins row-major. */
-  private Grid.Ranges encode(Grid grid, Source source, Scheduler scheduler) {
+  private Grid.Ranges encode(Grid grid, Source source, List<Stored> kept, Scheduler scheduler) {
     Grid.Ranges[] found = new Grid.Ranges[portions()];
     scheduler.parallel(
         found.length,
@@ -109,26 +127,37 @@ public final class Boxes {
           source.positions(
               p * PORTION,
               end(p),
-              (number, values) -> grid.encode(values, tiles, number * features, found[p]));
+              (number, values, stored) -> {
+                grid.encode(values, tiles, number * features, found[p]);
+                if (stored) {
+                  keep(number, values, kept);
+                }
+              });
         });
     return Arrays.stream(found).reduce(Grid.Ranges.empty(features), Grid.Ranges::with);
+  }
+
+  private synchronized void keep(int number, float[] values, List<Stored> kept) {
+    if (kept.size() <= rows / PLAIN_ONE_IN) {
+      kept.add(new Stored(number, values.clone()));
+    }
   }
 
   /** Turns a group's tiles column-major, and writes their boxes and its own. */
   private void finish(int group) {
     Box all = new Box();
     for (int tile = group * ROWS; tile < Math.min(tileCount, (group + 1) * ROWS); tile++) {
-      byte[] plain = Arrays.copyOfRange(tiles, start(tile), start(tile + 1));
+      byte[] bins = Arrays.copyOfRange(tiles, start(tile), start(tile + 1));
       Box box = new Box();
       box.rows = Math.min(ROWS, rows - tile * ROWS);
       for (int row = 0; row < box.rows; row++) {
-        widen(plain, row * features, box.lows, box.highs);
+        widen(bins, row * features, box.lows, box.highs);
       }
       for (int f = 0; f < features; f++) {
         int sum = 0;
         for (int row = 0, at = start(tile) + f * ROWS; row < ROWS; row++) {
-          tiles[at + row] = plain[row * features + f];
-          sum += plain[row * features + f];
+          tiles[at + row] = bins[row * features + f];
+          sum += bins[row * features + f];
         }
         box.sums[f] = sum;
         all.sums[f] += sum;

@@ -22,8 +22,10 @@ final class FringeBuilder {
   /** The share of the heap that it may take. More would push a full node's index out of memory. */
   private static final double HEAP_SHARE = 0.06;
 
-  /** The share of its rows whose codes are too coarse to choose their bins. Each costs a read. */
-  private static final double COARSE = 0.002;
+  /**
+   * The share of its rows that it takes from the stored values, the coarsest. Each costs a read.
+   */
+  private static final double COARSE = 0.02;
 
   private static final int SAMPLE = 8192;
 
@@ -109,7 +111,7 @@ final class FringeBuilder {
     sample.positions(
         0,
         sample.count(),
-        (i, values) -> {
+        (i, values, _) -> {
           for (int f = 0; f < values.length; f++) {
             columns[f][i] = values[f];
           }

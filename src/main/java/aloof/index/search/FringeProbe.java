@@ -18,9 +18,15 @@ final class FringeProbe {
   /** What the radius counts in the tables. The middles of near tiles may be farther. */
   private static final int RADIUS = 128;
 
-  // What it looks at, in place of each cell of a probe.
+  // What it looks at, in place of each cell of a probe. The first cells count several times, since
+  // a query's tables cost as much as they do.
   private static final int TILES_A_CELL = 5;
   private static final double GROUPS_A_CELL = 0.7;
+  private static final double FIRST_CELLS = 12;
+  private static final double FIRST_WEIGHT = 2.5;
+
+  /** The bins rank rows only roughly, so it measures this many times k. */
+  private static final int MEASURED = 2;
 
   private static final int FIRST_TILES = 16;
 
@@ -54,15 +60,20 @@ final class FringeProbe {
 
   /** For a tame query at this {@link #depth}. */
   void probe(int q, double depth, int cells, Nearest best) {
-    // Its own cell has rows about this near.
-    double distance = Math.min(best.radius, Math.hypot(depth, split.fringe.radius));
+    double distance = Math.min(best.radius, promised(depth));
     query.start(q);
     query.scale(distance + split.fringe.error, RADIUS, false);
     scanner.work += Work.TABLES;
+    double effort = cells + (FIRST_WEIGHT - 1) * Math.min(cells, FIRST_CELLS);
     for (Boxes part : split.parts) {
       double share = Math.clamp((double) part.rows / split.parts.getFirst().rows, LEAST_SHARE, 1);
-      probe(part, cells * share, best);
+      probe(part, effort * share, best);
     }
+  }
+
+  /** A query's own cell has rows about this near. */
+  double promised(double depth) {
+    return Math.hypot(depth, split.fringe.radius);
   }
 
   /** How far a query is from its own cell's center. */
@@ -153,7 +164,7 @@ final class FringeProbe {
     long near = scanner.sum(query, part, FringeScanner.first(count), most);
     if (near != 0) {
       // The tiles that were given up have no sum under the most.
-      int limit = limit(scanner.sums, count * ROWS, best.k + best.k / 4, most);
+      int limit = limit(scanner.sums, count * ROWS, MEASURED * best.k, most);
       scanner.offer(query, part, near, Math.min(most, limit + 1), best);
       best.thin();
     }

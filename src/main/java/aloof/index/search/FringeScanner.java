@@ -5,6 +5,7 @@ import static aloof.kernel.Tables.ROWS;
 import aloof.index.build.Boxes;
 import aloof.index.build.Shape;
 import aloof.kernel.BlockLayout;
+import aloof.kernel.Kernel;
 import aloof.kernel.Tables;
 
 /**
@@ -27,6 +28,7 @@ final class FringeScanner {
   private final BlockLayout layout;
   private final float twoGammas;
   private final int tileBytes;
+  private final float[] gap;
 
   /** The tiles to sum are this one plus each of the others. At first those are a group's. */
   int base;
@@ -40,6 +42,7 @@ final class FringeScanner {
     this.queries = queries;
     layout = split.core.layout;
     twoGammas = (float) (2 * split.core.shape.margins().gamma());
+    gap = layout.newRows(1);
     tileBytes = ROWS * layout.features();
     for (int place = 0; place < ROWS; place++) {
       set(place, place);
@@ -95,11 +98,26 @@ final class FringeScanner {
     Shape shape = part.shape;
     int stride = layout.stride();
     int cell = part.fields[at + layout.normField()];
-    float square =
-        Tables.ACTIVE.square(
-            layout, part.fields, at, shape.centers(), cell * stride, queries.rows, query * stride);
-    float coarseness = BlockLayout.coarseness(part.fields[at + layout.scaleField()]);
-    float error = (float) (queries.errors[query] + shape.error(cell, coarseness));
+    float square;
+    double moved;
+    if (cell < 0) {
+      square =
+          Kernel.ACTIVE.center(
+              stride, queries.rows, query * stride, part.plain, ~cell * stride, gap, 0);
+      moved = Slots.rounding(split.fringe.radius);
+    } else {
+      square =
+          Tables.ACTIVE.square(
+              layout,
+              part.fields,
+              at,
+              shape.centers(),
+              cell * stride,
+              queries.rows,
+              query * stride);
+      moved = shape.error(cell, BlockLayout.coarseness(part.fields[at + layout.scaleField()]));
+    }
+    float error = (float) (queries.errors[query] + moved);
     int ref = part.fields[at + layout.refField()];
     double far = best.radius + error;
     if (square <= far * far * (1 + 2 * twoGammas) && split.live.has(ref)) {

@@ -105,6 +105,28 @@ class Nearest {
     radius = Math.min(radius, limit);
   }
 
+  /** The k nearest of its finds and another's, each record once. It sorts all three. */
+  Nearest with(Nearest other) {
+    sort();
+    other.sort();
+    long[] items = new long[size + other.size];
+    Arrays.setAll(items, i -> i < size ? item(i) : other.item(i - size));
+    Ranked.sortByNumber(items);
+    Nearest both = new Nearest(k, Double.POSITIVE_INFINITY);
+    for (int i = 0; i < items.length; i++) {
+      if (i == 0 || Ranked.number(items[i]) != Ranked.number(items[i - 1])) {
+        both.add(Ranked.number(items[i]), (float) Ranked.bound(items[i]));
+      }
+    }
+    both.radius = Math.min(radius, other.radius);
+    both.sort();
+    return both;
+  }
+
+  private long item(int i) {
+    return Ranked.item(uppers[i], refs[i]);
+  }
+
   /** Once it is sorted: its radius, or else a little beyond its last find. */
   double farthest() {
     return radius < Double.POSITIVE_INFINITY ? radius : size == 0 ? 0 : 2.0 * uppers[size - 1];

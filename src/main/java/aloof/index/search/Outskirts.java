@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 final class Outskirts {
   /** A taken row's position is rounded by at most this share of the radius. */
-  static final double ROUNDING = 0x1p-16;
+  static final double ROUNDING = 0x1p-12;
 
   /** The cells between two chances to be cancelled. */
   private static final int PORTION = 2048;

@@ -13,10 +13,16 @@ final class ProbeJudge {
   enum Way {
     CELLS,
     FRINGE,
-    BOTH
+
+    /** The cells are probed within the radius that the fringe leaves. */
+    BOTH,
+
+    /** Both, and each as if it were the only one. */
+    TRIAL
   }
 
   private static final int KINDS = 12;
+  private static final int FIRST_DEEP = 2 * KINDS;
   private static final int SHALLOW_CELLS = 8;
   private static final double KINDS_A_RADIUS = 8;
 
@@ -25,8 +31,14 @@ final class ProbeJudge {
 
   private static final int TRIED_ONE_IN = 48;
 
-  /** The fringe is taken if its finds are worth this share of the cells'. */
+  /** A shallow probe takes the fringe if its finds are worth this share of the cells'. */
   private static final double ENOUGH = 0.9;
+
+  /**
+   * A deep probe's bound decides whether a record leaves its bank. So it takes both ways, unless
+   * one alone finds this share of their worth.
+   */
+  private static final double NEARLY_ALL = 0.95;
 
   /** Each trial leaves this share of the earlier ones' weight. */
   private static final double MEMORY = 1 - 1 / 256.0;
@@ -35,6 +47,7 @@ final class ProbeJudge {
   private final long[] tried = new long[4 * KINDS];
   private final double[] inFringe = new double[4 * KINDS];
   private final double[] inCells = new double[4 * KINDS];
+  private final double[] inBoth = new double[4 * KINDS];
 
   /**
    * @param depth from its own cell's center
@@ -45,7 +58,7 @@ final class ProbeJudge {
         radius == Double.POSITIVE_INFINITY
             ? KINDS + step(Math.sqrt(depth / core))
             : step(depth / radius);
-    return cells > SHALLOW_CELLS ? 2 * KINDS + step : step;
+    return cells > SHALLOW_CELLS ? FIRST_DEEP + step : step;
   }
 
   private static int step(double radii) {
@@ -59,27 +72,29 @@ final class ProbeJudge {
   synchronized Way way(int kind) {
     long before = asked[kind]++;
     if (before < TRIALS || before % TRIED_ONE_IN == 0) {
-      return Way.BOTH;
+      return Way.TRIAL;
     }
-    return tried[kind] >= TRIALS && inFringe[kind] >= ENOUGH * inCells[kind]
-        ? Way.FRINGE
-        : Way.CELLS;
+    boolean known = tried[kind] >= TRIALS;
+    if (kind < FIRST_DEEP) {
+      return known && inFringe[kind] >= ENOUGH * inCells[kind] ? Way.FRINGE : Way.CELLS;
+    }
+    double enough = known ? NEARLY_ALL * inBoth[kind] : Double.POSITIVE_INFINITY;
+    return inFringe[kind] >= enough ? Way.FRINGE : inCells[kind] >= enough ? Way.CELLS : Way.BOTH;
   }
 
-  /** Notes a trial, and returns the better of its results. */
-  Nearest compare(int kind, Nearest fringe, Nearest cells) {
-    fringe.sort();
-    cells.sort();
+  /** Notes a trial's sorted results. */
+  void compare(int kind, Nearest fringe, Nearest cells, Nearest both) {
     double far = Math.max(fringe.farthest(), cells.farthest());
     double own = fringe.worth(far);
     double other = cells.worth(far);
     // Each trial weighs the same, or one that finds a tight group would hide many that miss all.
-    double best = Math.max(Double.MIN_NORMAL, Math.max(own, other));
+    double all = both.worth(far);
+    double best = Math.max(Double.MIN_NORMAL, all);
     synchronized (this) {
       tried[kind]++;
       inFringe[kind] = MEMORY * inFringe[kind] + own / best;
       inCells[kind] = MEMORY * inCells[kind] + other / best;
+      inBoth[kind] = MEMORY * inBoth[kind] + all / best;
     }
-    return own > other ? fringe : cells;
   }
 }

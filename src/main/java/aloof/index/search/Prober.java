@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -158,8 +159,10 @@ final class Prober {
     private final @Nullable Split split;
     private final int[] kinds;
 
-    /** What the fringe has for the queries that try both ways. */
-    private final @Nullable Nearest[] trials;
+    private final ProbeJudge.Way[] ways;
+
+    /** What the fringe has for the queries that also go to the cells. */
+    private final @Nullable Nearest[] outer;
 
     Batch(@Nullable Split split, List<double[]> points, double[] radii, int k, int cells) {
       this.split = split;
@@ -170,7 +173,8 @@ final class Prober {
       nearest = new Nearest[radii.length];
       routes = new int[radii.length][][];
       kinds = new int[radii.length];
-      trials = new Nearest[radii.length];
+      ways = new ProbeJudge.Way[radii.length];
+      outer = new Nearest[radii.length];
       // Waves only shrink the radii.
       int[] sizes = stretches.waves(cells);
       waves = sizes.length;
@@ -185,18 +189,31 @@ final class Prober {
                 routes[q] = nowhere;
               });
       int[] tame = IntStream.range(0, radii.length).filter(q -> !queries.isWild(q)).toArray();
-      int[] chosen = split == null ? tame : probeFringe(split, tame);
+      Arrays.fill(ways, ProbeJudge.Way.CELLS);
+      if (split != null) {
+        probeFringe(split, tame);
+      }
+      route(tame, way -> way == ProbeJudge.Way.CELLS || way == ProbeJudge.Way.TRIAL, cells, sizes);
+      // The fringe has done half of their work.
+      route(
+          tame,
+          way -> way == ProbeJudge.Way.BOTH,
+          Math.ceilDiv(cells, 2),
+          IntStream.of(sizes).map(size -> Math.ceilDiv(size, 2)).toArray());
+    }
+
+    private void route(int[] tame, Predicate<ProbeJudge.Way> going, int depth, int[] sizes) {
+      int[] chosen = IntStream.of(tame).filter(q -> going.test(ways[q])).toArray();
       deal(
           Math.ceilDiv(chosen.length, GROUP),
           QUERIES / GROUP,
           () -> {
-            StretchChooser chooser = new StretchChooser(index, stretches, cells, sizes);
+            StretchChooser chooser = new StretchChooser(index, stretches, depth, sizes);
             return group -> work.add(chooser.choose(queries, chosen, group * GROUP, routes));
           });
     }
 
-    /** Returns those of the queries that go to the cells. */
-    private int[] probeFringe(Split split, int[] tame) {
+    private void probeFringe(Split split, int[] tame) {
       Fringe fringe = split.fringe;
       long[] order = new long[tame.length];
       for (int i = 0; i < tame.length; i++) {
@@ -207,24 +224,28 @@ final class Prober {
       double[] depths = new double[queries.count];
       inOrder(split, order, (probe, q) -> depths[q] = probe.depth(q));
       // In the caller's order, so that the trials are no neighbors.
-      ProbeJudge.Way[] ways = new ProbeJudge.Way[queries.count];
       for (int q : tame) {
         kinds[q] = ProbeJudge.kind(depths[q], nearest[q].radius, fringe.radius, cells);
         ways[q] = split.judge.way(kinds[q]);
       }
-      inOrder(
-          split,
-          order,
-          (probe, q) -> {
-            if (ways[q] == ProbeJudge.Way.FRINGE) {
-              probe.probe(q, depths[q], cells, nearest[q]);
-            } else if (ways[q] == ProbeJudge.Way.BOTH) {
-              Nearest trial = new Nearest(k, nearest[q].radius);
-              probe.probe(q, depths[q], cells, trial);
-              trials[q] = trial;
-            }
-          });
-      return IntStream.of(tame).filter(q -> ways[q] != ProbeJudge.Way.FRINGE).toArray();
+      inOrder(split, order, (probe, q) -> probeFringe(probe, q, depths[q]));
+    }
+
+    private void probeFringe(FringeProbe probe, int q, double depth) {
+      if (ways[q] == ProbeJudge.Way.CELLS) {
+        return;
+      }
+      Nearest found = nearest[q];
+      double radius = found.radius;
+      probe.probe(q, depth, cells, found);
+      // The judge knows only what holds for most, and the fringe may lack a whole region.
+      if (ways[q] == ProbeJudge.Way.FRINGE && found.radius > probe.promised(depth)) {
+        ways[q] = ProbeJudge.Way.BOTH;
+      }
+      if (ways[q] != ProbeJudge.Way.FRINGE) {
+        outer[q] = found;
+        nearest[q] = new Nearest(k, ways[q] == ProbeJudge.Way.TRIAL ? radius : found.radius);
+      }
     }
 
     private void inOrder(Split split, long[] order, ObjIntConsumer<FringeProbe> step) {
@@ -256,9 +277,13 @@ final class Prober {
     }
 
     private void report(int q, Receiver receiver) {
-      Nearest trial = trials[q];
-      if (split != null && trial != null) {
-        nearest[q] = split.judge.compare(kinds[q], trial, nearest[q]);
+      Nearest fringe = outer[q];
+      if (split != null && fringe != null) {
+        Nearest both = fringe.with(nearest[q]);
+        if (ways[q] == ProbeJudge.Way.TRIAL) {
+          split.judge.compare(kinds[q], fringe, nearest[q], both);
+        }
+        nearest[q] = both;
       }
       if (!queries.isWild(q)) {
         receiver.accept(q, nearest[q].witnesses(index.shape.frame()));

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +87,27 @@ public final class Search {
 
   /** For each query, up to k records within its radius that a probe finds, nearest first. */
   public List<List<Neighbor>> near(List<Query> queries, int k, Probe how) {
+    return near(queries, k, how, (_, found) -> found);
+  }
+
+  /** The same among a probe's finds and each query's known records, which it measures all. */
+  public List<List<Neighbor>> beside(List<Query> queries, List<int[]> known, int k, int cells) {
+    return near(queries, k, new Probe(cells, true), (q, found) -> found.with(known.get(q)));
+  }
+
+  private List<List<Neighbor>> near(
+      List<Query> queries, int k, Probe how, BiFunction<Integer, Witnesses, Witnesses> more) {
     double slack = how.measured ? LOOSENESS : 1;
     double[] radii = new double[queries.size()];
     Arrays.setAll(radii, q -> index.shape.frame().length(queries.get(q).square) * slack);
     Witnesses[] near = new Witnesses[radii.length];
     Prober prober = new Prober(index, scheduler);
     prober.probe(
-        Lists.transform(queries, Query::point), radii, k, how.cells, (q, some) -> near[q] = some);
+        Lists.transform(queries, Query::point),
+        radii,
+        k,
+        how.cells,
+        (q, some) -> near[q] = more.apply(q, some));
     work.add(prober.work.sum());
     return answer(
         near.length,

@@ -19,7 +19,12 @@ record Slots(Index index, int[] slots, double coarsest) implements Boxes.Source 
    * stored values. Either is rounded once, by no more than the {@link Outskirts} allow.
    */
   static Slots of(Index index, int[] slots, float radius, float error) {
-    return new Slots(index, slots, error - 1.5 * Outskirts.ROUNDING * radius);
+    return new Slots(index, slots, error - rounding(radius));
+  }
+
+  /** How far that rounding moves a position at most. */
+  static double rounding(float radius) {
+    return 1.5 * Outskirts.ROUNDING * radius;
   }
 
   @Override
@@ -82,14 +87,14 @@ record Slots(Index index, int[] slots, double coarsest) implements Boxes.Source 
           for (int f = 0, center = cell * layout.stride(); f < values.length; f++) {
             values[f] = centers[center + f] + tile[f * WIDTH + row];
           }
-          each.accept(i, values);
+          each.accept(i, values, false);
         });
     for (int at = 0; at < count[0]; at += 2) {
       double[] point = shape.frame().precise(index.point(coarse[at + 1]));
       for (int f = 0; f < values.length; f++) {
         values[f] = (float) point[f];
       }
-      each.accept(coarse[at], values);
+      each.accept(coarse[at], values, true);
     }
   }
 }

@@ -31,6 +31,20 @@ final class Witnesses {
     return new Witnesses(items);
   }
 
+  /** With some more records, whose distances it leaves unbounded. They must all differ. */
+  Witnesses with(int[] more) {
+    int[] own = refs();
+    Arrays.sort(own);
+    long[] all = Arrays.copyOf(items, items.length + more.length);
+    int size = items.length;
+    for (int ref : more) {
+      if (Arrays.binarySearch(own, ref) < 0) {
+        all[size++] = Ranked.item(Double.POSITIVE_INFINITY, ref);
+      }
+    }
+    return new Witnesses(Arrays.copyOf(all, size));
+  }
+
   /** The same records without the index's margins, at one stored read each. */
   Witnesses measured(Index index, double[] point) {
     expect(index);

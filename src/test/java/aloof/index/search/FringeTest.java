@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -133,6 +135,70 @@ public class FringeTest {
       found += 2 * probed.get(q).size() - exact.get(q).size();
     }
     assertTrue(found > 0, "Probes find most.");
+  }
+
+  /** A few records are in wrong units. Those too far out for the fringe still find each other. */
+  @ParameterizedTest
+  @ValueSource(doubles = {300, 100_000})
+  void probesOfFarRecordsAreNearlyExact(double far) {
+    SplittableRandom random = new SplittableRandom(3);
+    Supplier<double[]> usual =
+        () -> DoubleStream.generate(random::nextGaussian).limit(16).toArray();
+    List<double[]> odd = Stream.generate(usual).limit(60).toList();
+    odd.forEach(point -> point[0] = far + 400 * random.nextDouble());
+    Supplier<double[]> tailed = tailed(16, random);
+    Index index =
+        Index.build(
+            Schema.numbered(16, false).scales(),
+            List.of(
+                IndexPropertiesTest.piece(0, 120_000, usual),
+                IndexPropertiesTest.piece(1, 2000, tailed),
+                IndexPropertiesTest.piece(2, odd.size(), odd.iterator()::next)),
+            SCHEDULER);
+    index.splitter.make(index, SCHEDULER);
+    List<Search.Query> queries =
+        odd.stream().map(point -> new Search.Query(point, Double.POSITIVE_INFINITY)).toList();
+    Search search = new Search(index, SCHEDULER);
+    var exact = search.exact(queries, 6);
+    // The judge has made up its mind after the first rounds.
+    for (int round = 0; round < 4; round++) {
+      var probed = search.near(queries, 6, new Search.Probe(12, false));
+      for (int q = 0; q < queries.size(); q++) {
+        assertEquals(6, probed.get(q).stream().map(Search.Neighbor::ref).distinct().count());
+        double least = Score.of(Search.Neighbor.squares(exact.get(q)), 6);
+        double bound = Score.of(Search.Neighbor.squares(probed.get(q)), 6);
+        double most = far < 1000 ? 1.002 * least : far / 10;
+        assertTrue(least <= bound && bound < most, bound + " for " + least);
+      }
+    }
+  }
+
+  /** Here the fringe and the cells both find many of the same records. */
+  @Test
+  void aDeepProbeAndKnownRecordsCountEachOnce() {
+    Supplier<double[]> points = tailed(24, new SplittableRandom(4));
+    List<LiveRows> pieces = List.of(IndexPropertiesTest.piece(0, 60_000, points));
+    Index index = Index.build(Schema.numbered(24, false).scales(), pieces, SCHEDULER);
+    index.splitter.make(index, SCHEDULER);
+    List<Search.Query> queries =
+        Stream.generate(() -> new Search.Query(points.get(), Double.POSITIVE_INFINITY))
+            .limit(700)
+            .toList();
+    Search search = new Search(index, SCHEDULER);
+    var exact = search.exact(queries, 20);
+    List<int[]> known =
+        exact.stream().map(near -> near.stream().mapToInt(Search.Neighbor::ref).toArray()).toList();
+    var probed = search.near(queries, 20, new Search.Probe(12, false));
+    var beside = search.beside(queries, known, 40, 1);
+    for (int q = 0; q < queries.size(); q++) {
+      assertEquals(20, probed.get(q).stream().map(Search.Neighbor::ref).distinct().count());
+      for (Search.Neighbor one : probed.get(q)) {
+        assertTrue(
+            one.square() >= Score.squaredDistance(index.point(one.ref()), queries.get(q).point()));
+      }
+      assertEquals(exact.get(q), beside.get(q).subList(0, 20));
+      assertEquals(40, beside.get(q).stream().distinct().count());
+    }
   }
 
   @Test

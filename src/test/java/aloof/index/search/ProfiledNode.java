@@ -40,6 +40,9 @@ public final class ProfiledNode {
   private static final int DAYS = 100;
   private static final int ISOLATED = 100_000;
 
+  /** Of {@code payments}, bank 1 has an old day in wrong units. */
+  private static final int BANK = Integer.getInteger("bank", 0);
+
   public final Index index;
   public final List<LiveRows> pieces = new ArrayList<>();
 
@@ -112,7 +115,7 @@ public final class ProfiledNode {
     for (long next = (long) day * records / DAYS; next < end; ) {
       PieceBuilder piece = new PieceBuilder(Generator.SCHEMA, false);
       for (; next < end && !piece.full(); next++) {
-        generator.fill(0, next * NODES, 1, row);
+        generator.fill(BANK, next * NODES, 1, row);
         piece.addId(next, null, Rows.NO_TIME);
         piece.addValues(row, 0);
       }
@@ -144,7 +147,7 @@ public final class ProfiledNode {
   private Search.Query stranger(int number) {
     float[] row = new float[Generator.FEATURES];
     generator.fill(
-        0, (records - 1L - number / (NODES - 1)) * NODES + 1 + number % (NODES - 1), 1, row);
+        BANK, (records - 1L - number / (NODES - 1)) * NODES + 1 + number % (NODES - 1), 1, row);
     return new Search.Query(
         IntStream.range(0, row.length).mapToDouble(f -> row[f]).toArray(),
         Double.POSITIVE_INFINITY);

@@ -5,9 +5,13 @@ import aloof.index.build.ArrayWriter;
 import aloof.index.search.Climber;
 import aloof.index.search.Index;
 import aloof.index.search.ProfiledNode;
+import aloof.index.search.Ranked;
 import aloof.index.search.Search;
 import aloof.index.search.Search.Neighbor;
 import aloof.index.search.Search.Query;
+import aloof.index.search.Selection;
+import aloof.model.Score;
+import aloof.model.Squares;
 import aloof.proto.Question;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardLift;
@@ -19,6 +23,9 @@ import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +41,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Times one night's searches on a {@link ProfiledNode} among a thousand, by one thread's CPU.
@@ -45,6 +53,7 @@ import java.util.stream.IntStream;
  */
 public final class SearchNight {
   private static final int K = 50;
+  private static final int HIGHEST = 2000;
   private static final int TRIES = Integer.getInteger("tries", 5);
 
   private final Scheduler scheduler = new ThreadScheduler(1);
@@ -57,6 +66,7 @@ public final class SearchNight {
           .setSchema(Generator.SCHEMA.toMessage())
           .setWindow(TimeWindow.newBuilder().setSince(0))
           .build();
+  private final Path folder;
   private final ProfiledNode node;
   private final Pattern picked;
 
@@ -67,9 +77,11 @@ public final class SearchNight {
   /** It leaves about 1% of the arrivals open on their own node. */
   private final double cutoff;
 
-  private SearchNight(Path file, ProfiledNode node, Pattern picked) throws IOException {
+  private SearchNight(Path folder, ProfiledNode node, Pattern picked) throws IOException {
+    this.folder = folder;
     this.node = node;
     this.picked = picked;
+    Path file = folder.resolve("radii");
     if (!Files.exists(file)) {
       Files.write(file, survey().toByteArray());
     }
@@ -82,8 +94,7 @@ public final class SearchNight {
   public static void main(String[] args) throws IOException {
     Path folder = Path.of(args[0]);
     var node = new ProfiledNode(folder, args[1], Integer.parseInt(args[2]));
-    new SearchNight(folder.resolve("radii"), node, Pattern.compile(args.length > 3 ? args[3] : ""))
-        .run();
+    new SearchNight(folder, node, Pattern.compile(args.length > 3 ? args[3] : "")).run();
   }
 
   private ByteString survey() {
@@ -122,9 +133,13 @@ public final class SearchNight {
         scheduler);
   }
 
-  private void run() {
+  private void run() throws IOException {
     time("preparing", this::prepare);
     node.index.prepare(scheduler);
+    if (picked.matcher("looseness").find()) {
+      looseness("the day", node.newestDay());
+      looseness("all", Selection.all(node.index));
+    }
     double bounds = time("bounds", this::bound);
     List<Query> home = queries(3, 30_000, q -> 1 << (2 * (q % 3)));
     List<Query> abroad = queries(1, 70_000, _ -> 64);
@@ -140,6 +155,59 @@ public final class SearchNight {
               + search("exact searches", exact, 0, batch);
       System.out.printf("%-36s %6.2f s%n", "the night, " + batch + " a batch", all);
     }
+  }
+
+  /** The highest records, which stay in the folder so that builds are compared on the same. */
+  private List<Query> highest(Path file, Selection among) throws IOException {
+    if (!Files.exists(file)) {
+      var climber = new Climber(among, proofs().covers(), K, Climber.Plan.EVERY_PROBE, scheduler);
+      var out = new ArrayWriter();
+      for (int count = 0; count < HIGHEST; ) {
+        for (long item : climber.climb(0, 0, HIGHEST / 4)) {
+          out.doubles(node.index.point(node.index.refs(Ranked.number(item))[0]));
+          count++;
+        }
+      }
+      Files.write(file, out.bytes().toByteArray());
+    }
+    var in = new ArrayReader(ByteString.copyFrom(Files.readAllBytes(file)));
+    return Stream.generate(() -> new Query(in.doubles(), Double.POSITIVE_INFINITY))
+        .limit(HIGHEST)
+        .toList();
+  }
+
+  /** Prints the highest records' exact scores as shares of their probes' bounds. */
+  private void looseness(String name, Selection among) throws IOException {
+    Index index = node.index;
+    List<Query> top = highest(folder.resolve("highest of " + name), among);
+    Search search = new Search(index, scheduler);
+    List<List<Neighbor>> exact = search.exact(top, K + 1);
+    for (boolean measured : new boolean[] {false, true}) {
+      var probed = search.near(top, K + 1, new Search.Probe(24, measured));
+      double[] shares =
+          IntStream.range(0, top.size())
+              .mapToDouble(q -> score(exact.get(q)) / score(probed.get(q)))
+              .toArray();
+      System.out.printf(
+          "%s, %s: %s%n",
+          name,
+          measured ? "measured" : "as probed",
+          Maps.transformValues(
+              Quantiles.percentiles().indexes(1, 10, 25, 50).compute(shares), "%.4f"::formatted));
+    }
+    List<Query> bounded =
+        Streams.zip(
+                top.stream(),
+                search.near(top, K + 1, new Search.Probe(24, false)).stream(),
+                (query, near) ->
+                    new Query(query.point(), Squares.radius(Neighbor.squares(near), K + 1)))
+            .toList();
+    search("looseness: probes for " + name, top, 24, top.size());
+    search("looseness: exact for " + name, bounded, 0, top.size());
+  }
+
+  private static double score(List<Neighbor> near) {
+    return Score.of(Squares.withoutSelf(Neighbor.squares(near)), K);
   }
 
   /** The first try builds the fringe, and the others split as each night does. */
