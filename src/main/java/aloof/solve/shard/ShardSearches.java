@@ -1,5 +1,6 @@
 package aloof.solve.shard;
 
+import aloof.index.search.Climber;
 import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,9 @@ final class ShardSearches {
   /** A shard's most witnesses of one proof, in multiples of k. */
   private static final int WITNESSES = 4;
 
+  /** Its spare witnesses come from a probe of this many times a climb's first. */
+  private static final int SPARE = 2;
+
   private record Kind(SearchKind search, boolean proving) {}
 
   private record Line(SerialQueue turns, Queue<Waiting> waiting) {}
@@ -59,6 +64,7 @@ final class ShardSearches {
   private final ShardProofs proofs;
   private final WorkingMemory.Gate gate;
   private final Scheduler scheduler;
+  private final Finds finds = new Finds();
   private final Map<Kind, Line> lines = new ConcurrentHashMap<>();
 
   ShardSearches(Index index, ShardProofs proofs, WorkingMemory.Gate gate, Scheduler scheduler) {
@@ -118,9 +124,14 @@ final class ShardSearches {
   }
 
   private List<Answer> run(SearchKind kind, List<Search.Query> queries) {
+    List<List<Search.Neighbor>> found =
+        find(queries, kind.getNeighbors(), new Search.Probe(kind.getCells(), false));
+    for (int q = 0; kind.getCells() == 0 && q < found.size(); q++) {
+      finds.keep(queries.get(q).point(), found.get(q));
+    }
     return Streams.zip(
             queries.stream(),
-            find(queries, kind.getNeighbors(), new Search.Probe(kind.getCells(), false)).stream(),
+            found.stream(),
             (query, near) ->
                 new Answer(
                     Search.Neighbor.squares(near),
@@ -135,26 +146,43 @@ final class ShardSearches {
   }
 
   private List<Answer> prove(SearchKind kind, List<Ask> asks) {
-    List<Search.Query> queries = new ArrayList<>();
-    List<Claim> unknown = new ArrayList<>();
     List<ShardProofs.Finding> findings = new ArrayList<>();
+    List<Ask> anew = new ArrayList<>();
+    List<Ask> again = new ArrayList<>();
+    List<int[]> known = new ArrayList<>();
     for (Ask ask : asks) {
       Claim claim = Objects.requireNonNull(ask.claim);
       double[] rings = Rings.of(claim);
       if (rings.length == 0) {
         findings.add(new ShardProofs.Finding(claim, List.of()));
-      } else {
-        queries.add(new Search.Query(ask.query.point(), rings[rings.length - 1]));
-        unknown.add(claim);
+        continue;
+      }
+      var query = new Search.Query(ask.query.point(), rings[rings.length - 1]);
+      // A group's proof wants all its members, and a lone record's only some to spare.
+      int[] refs = kind.getCells() > 0 || claim.hasGroupBound() ? null : finds.take(query.point());
+      (refs == null ? anew : again).add(new Ask(query, claim));
+      if (refs != null) {
+        known.add(refs);
       }
     }
-    List<List<Search.Neighbor>> found =
-        queries.isEmpty()
-            ? List.of()
-            : find(
-                queries, WITNESSES * kind.getNeighbors(), new Search.Probe(kind.getCells(), true));
-    Streams.zip(unknown.stream(), found.stream(), ShardProofs.Finding::new).forEach(findings::add);
+    int most = WITNESSES * kind.getNeighbors();
+    note(anew, some -> find(some, most, new Search.Probe(kind.getCells(), true)), findings);
+    int cells = SPARE * Climber.probeCells(0, kind.getNeighbors());
+    note(again, some -> new Search(index, scheduler).beside(some, known, most, cells), findings);
     proofs.prove(findings);
     return Collections.nCopies(asks.size(), new Answer(Squares.NONE, null));
+  }
+
+  private static void note(
+      List<Ask> asks,
+      Function<List<Search.Query>, List<List<Search.Neighbor>>> search,
+      List<ShardProofs.Finding> into) {
+    if (!asks.isEmpty()) {
+      Streams.forEachPair(
+          asks.stream(),
+          search.apply(Lists.transform(asks, Ask::query)).stream(),
+          (ask, near) ->
+              into.add(new ShardProofs.Finding(Objects.requireNonNull(ask.claim), near)));
+    }
   }
 }
