@@ -49,7 +49,7 @@ final class AllowedFields {
           "BeginReply records neighborhood listable sections layout unchecked features logged",
           "AdvanceReply batch report",
           "WaveReport scores open tied withheld limit waiting unchecked rungs ready depth expected"
-              + " crowding doubts lotted",
+              + " crowding doubts lotted cramped wanted",
           "OwnScores tokens scores",
           "Crowding centers repeats bound",
           "Answers answers",

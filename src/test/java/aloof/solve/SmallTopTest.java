@@ -72,6 +72,26 @@ class SmallTopTest {
         });
   }
 
+  /** Each wave reads all records. */
+  @Test
+  void anAuditScoresAllOwnListsInOneWave() {
+    inOrders(
+        1,
+        threads -> {
+          var consortium = generated(Workload.named("cards"), 3000, threads);
+          var question = top(20).setPerBank(40);
+          List<Entry> list = consortium.run(question).list();
+          var plan = AuditPlan.newBuilder().setRun(question.getRun());
+          list.forEach(entry -> plan.addSuspects(entry.toMessage()).setFloor(entry.score()));
+          var audit =
+              consortium.run(
+                  top(20).setPerBank(40).setMethod(Question.Method.AUDIT).setAudit(plan));
+          assertEquals(list, audit.list());
+          assertEquals(3 * 40, audit.disclosed());
+          assertEquals(1, audit.progress().getRound());
+        });
+  }
+
   @Test
   @KnownBug("solve-small-top-has-no-forecast")
   void aRunThatNeedsFourCapsGivesUpBeforeItHasSpentOne() {

@@ -383,7 +383,7 @@ class SolverNightsTest {
         });
   }
 
-  private static LiveRows cloudAnd(double x, double... others) {
+  static LiveRows cloudAnd(double x, double... others) {
     DoubleStream cloud =
         IntStream.range(0, 2 * K).boxed().flatMapToDouble(i -> DoubleStream.of(x, i * 1e-3));
     double[] values = DoubleStream.concat(cloud, DoubleStream.of(others)).toArray();

@@ -27,11 +27,11 @@ import java.util.stream.IntStream;
 /**
  * Times the solver alone in one JVM, for profiling. Arguments: workload, banks, nodes (as 3, or
  * 60,15,3), records a node, then any of the steps ladder, classic, warm, night, day and check,
- * which is a cold run that changes nothing. With -Drandom=true a night deletes at random. With
- * -Drounds=true it prints each round, with -Dpasses='01|14' each of those banks' passes, and with
- * -Dcpu=true the rungs' times are CPU times. With -Douter=0.01 it holds only that share, the {@link
- * Outskirts}. With -Dslow=2 the later nights take twice their time on the machines of {@link
- * SlowMotion}.
+ * which is a cold run that changes nothing. Rerun and coldrerun repeat the step before. With
+ * -Drandom=true a night deletes at random. With -Drounds=true it prints each round, with
+ * -Dpasses='01|14' each of those banks' passes, and with -Dcpu=true the rungs' times are CPU times.
+ * With -Douter=0.01 it holds only that share, the {@link Outskirts}. With -Dslow=2 the later nights
+ * take twice their time on the machines of {@link SlowMotion}.
  */
 public final class SolverProfile {
   private static final Logger SOLVER_LOG = Logger.getLogger("aloof.solve");
@@ -89,8 +89,12 @@ public final class SolverProfile {
                     generator,
                     Double.parseDouble(outer),
                     Path.of(System.getProperty("cache", "target/outskirts"))));
+    Question.Builder last = Question.newBuilder();
     for (String step : Arrays.copyOfRange(args, 4, args.length)) {
-
+      if (step.endsWith("rerun")) {
+        time(step, consortium, last.setCold(step.startsWith("cold")), records);
+        continue;
+      }
       if (step.equals("night") || step.equals("nextday")) {
         days.next(!Boolean.getBoolean("random"));
       }
@@ -104,6 +108,7 @@ public final class SolverProfile {
       if (step.endsWith("day")) {
         question.setWindow(days.newest()).setPerBank(Integer.getInteger("perBank", 0));
       }
+      last = question;
       time(
           step,
           consortium,
@@ -167,7 +172,7 @@ public final class SolverProfile {
                   progress.getCutoffsList().reversed().stream().findFirst().orElse(0.0),
                   progress.getRungsList().stream().mapToLong(RungCount::getOpen).sum());
     }
-    var result = consortium.run(question);
+    var result = step.endsWith("rerun") ? consortium.rerun(question) : consortium.run(question);
     Progress progress = result.progress();
     System.out.printf(
         "%s: %.2f s, %.3f core-s per million, %d rounds, %d disclosed, %d ever, %.1f MB, %s%n",

@@ -78,6 +78,22 @@ class YieldingTest {
         });
   }
 
+  /** Without its first run's proofs, a cold rerun needs records that that run kept at home. */
+  @Test
+  void norWhenARerunKeepsRecordsBackForItsOwnReasons() {
+    inOrders(
+        1,
+        threads -> {
+          MemoryConsortium consortium = consortium(threads);
+          consortium.run(question());
+          List<Entry> list = consortium.run(question()).list();
+          int first = consortium.disclosedIds().size();
+          assertEndsFirst(
+              list, consortium, () -> consortium.rerun(question().setCold(true)), threads);
+          assertTrue(consortium.disclosedIds().size() > first);
+        });
+  }
+
   private static void assertEndsFirst(
       List<Entry> list,
       MemoryConsortium consortium,

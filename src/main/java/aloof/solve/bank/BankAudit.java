@@ -76,6 +76,16 @@ final class BankAudit extends BankRounds {
     return contenders.best(_ -> true, Long.MAX_VALUE);
   }
 
+  /** Its own list's entries need their scores anyway, and no sample is settled before them. */
+  @Override
+  List<Contender> chosen(List<Contender> ready, int most) {
+    Stream<Contender> listed =
+        audited().orElse(List.of()).stream()
+            .flatMap(entry -> contenders.find(entry.id()).stream())
+            .filter(one -> !one.hasLeft() && !contenders.isSettled(one));
+    return Stream.concat(listed, super.chosen(ready, most).stream()).distinct().toList();
+  }
+
   @Override
   List<double[]> searchAtHome(List<Contender> records) {
     return ring.exact(Lists.transform(records, Contender::query));

@@ -293,6 +293,7 @@ abstract class BankPart {
     if (withheld >= view.cutoff().score() && !open.isEmpty()) {
       report
           .setWithheld(Candidates.blurred(withheld))
+          .setCramped(gate.isCramped(order))
           .setLimit(gate.limit().isEmpty() ? "" : reached(gate.limit()));
     }
     return report

@@ -46,6 +46,11 @@ abstract class BankRounds extends BankPart {
   /** Each record's nearest k + 1 squares in the bank, exactly. */
   abstract List<double[]> searchAtHome(List<Contender> records);
 
+  /** Those of the counted that leave, if the hub asks for so many. */
+  List<Contender> chosen(List<Contender> ready, int most) {
+    return ready.subList(0, Math.min(ready.size(), most));
+  }
+
   abstract Batch.Purpose purpose();
 
   /** Whether a record that has left is yet to go to this hub. */
@@ -103,7 +108,7 @@ abstract class BankRounds extends BankPart {
               .limit(order.getWidth())
               .toList();
     } else {
-      gate.release(counted.subList(0, Math.min(counted.size(), order.getMost())), order);
+      gate.release(chosen(counted, order.getMost()), order);
       // A score over the bound that a record left with shows a bug.
       counted.forEach(
           one -> contenders.find(one.id).ifPresent(left -> left.lower(one.bound, one.by)));

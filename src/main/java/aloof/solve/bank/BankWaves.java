@@ -60,6 +60,9 @@ final class BankWaves extends BankPart {
   /** The wave that is under way, or 0. */
   private int wave;
 
+  /** Whether the run has recalled an earlier one's candidates. */
+  private boolean recalled;
+
   /** What the last count has found. */
   private WaveReport counted = WaveReport.getDefaultInstance();
 
@@ -161,10 +164,7 @@ final class BankWaves extends BankPart {
         cascade != null ? cascade : new Cascade(view, question, contenders, home, order.getWave());
     cascade = rungs;
     if (wave != order.getWave().getNumber()) {
-      rungs.begin(
-          start(order.getWave(), shared),
-          isThorough(order.getWave()),
-          Level.isFinal(order.getWave().getRound()));
+      rungs.begin(start(order.getWave(), shared), Level.isFinal(order.getWave().getRound()));
       wave = order.getWave().getNumber();
     }
     for (int c = 0; c < order.getClaimsCount(); c++) {
@@ -172,7 +172,7 @@ final class BankWaves extends BankPart {
       keepsakes.take(one, order.getClaims(c));
       if (last.getAdvance().getBatch().getPurpose() != Batch.Purpose.PROVE) {
         publish(
-            new Published.Shown(attempt, 0, one.point, one.bound),
+            new Published.Shown(attempt, -order.getClaims(c).getHandle(), one.point, one.bound),
             order.getClaims(c).hasGroupBound() ? one.reach(view.k()) : 0);
       }
     }
@@ -180,11 +180,12 @@ final class BankWaves extends BankPart {
         order.getWave().getCounting()
             ? Optional.empty()
             : rungs
-                .next(() -> showsAll ? 0 : chooser.exactLevel(order.getWave()))
-                .or(
+                .next(
                     () ->
-                        keepsakes.next(
-                            order.getWave().getSenders() > 0 || isThorough(order.getWave())));
+                        showsAll || isRecall(order.getWave())
+                            ? 0
+                            : chooser.exactLevel(order.getWave()))
+                .or(() -> keepsakes.next(showsAll ? 1 : order.getWave().getShown()));
     parcel.ifPresent(this::note);
     parcel.ifPresent(sent -> prepare(sent, order.getWave()));
     return parcel.isPresent()
@@ -227,7 +228,8 @@ final class BankWaves extends BankPart {
                     parcel.batch().getTo()));
   }
 
-  private static boolean isThorough(Wave order) {
+  /** A recall must raise the cut-off as far as it can, whatever the level. */
+  private static boolean isRecall(Wave order) {
     return order.getCare() == Wave.Care.RECALLING;
   }
 
@@ -244,15 +246,20 @@ final class BankWaves extends BankPart {
       if (before == 0) {
         gate.recall(order.getRecall(), order);
       }
-    } else if (order.getCare() == Wave.Care.RECALLING) {
-      gate.recallAll(order);
-      keepsakes.restart();
+    } else if (isRecall(order)) {
+      recalled = true;
+      if (order.getShown() == 0) {
+        gate.recallAll(order);
+      } else if (order.getShown() == 1) {
+        keepsakes.restart();
+      }
     } else if (order.getCounting()) {
       Predicate<Contender> among = waitsForName(order, shared).negate();
       counted = free ? chooser.count(order, among).build() : WaveReport.getDefaultInstance();
     } else if (free) {
       chooser.release(order);
     }
+    order.getWantedList().forEach(token -> keepsakes.want(contenders.left.get(token)));
     home.finish(contenders.left, one -> !one.exact);
     if (order.hasRecall()) {
       home.prepare(
@@ -277,7 +284,7 @@ final class BankWaves extends BankPart {
                 contenders.left.size() - before,
                 contenders.open().count()));
     // A forecast takes every verdict over the cut-off for a score.
-    return showsAll ? 0 : Math.max(level, order.getLeast());
+    return showsAll ? 0 : Math.max(isRecall(order) ? 0 : level, order.getLeast());
   }
 
   private WaveReport end(Wave order, EntryMessage shared) {
@@ -294,6 +301,10 @@ final class BankWaves extends BankPart {
       keepsakes.flush();
     }
     var report = order.getCounting() ? counted.toBuilder() : WaveReport.newBuilder();
+    if (recalled && order.getCounting()) {
+      report.addAllWanted(
+          published.near(contenders.open().filter(one -> gate.keepsBack(one, order)).toList()));
+    }
     // A slower bank's centers may come after a wave's end, but not after the next count.
     report.setCrowding(centers.crowding(order.getCounting()));
     Histogram expected = new Histogram();

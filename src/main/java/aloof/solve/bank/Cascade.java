@@ -44,7 +44,6 @@ final class Cascade {
   // This wave's floor, its exact searches, the turn that it has reached, and what is yet to go in
   // that.
   private double floor;
-  private boolean thorough;
   private int searches;
   private int turn;
   private final Deque<Parcel> due = new ArrayDeque<>();
@@ -75,12 +74,8 @@ final class Cascade {
     one.step = Math.min(one.step, HomeLadder.READY);
   }
 
-  /**
-   * Begins a wave in which the candidates with verdicts under a bound wait, unless all are to be
-   * scored.
-   */
-  void begin(double least, boolean all, boolean late) {
-    thorough = all;
+  /** Begins a wave in which the candidates with verdicts under a bound wait, unless wanted. */
+  void begin(double least, boolean late) {
     floor = least;
     searches = late ? 2 : 1;
     turn = 0;
@@ -155,7 +150,7 @@ final class Cascade {
   }
 
   private boolean isDue(Contender one, double least) {
-    if (!one.judged || thorough) {
+    if (!one.judged || one.wanted) {
       return true;
     }
     return lasting

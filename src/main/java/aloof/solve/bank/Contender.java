@@ -68,6 +68,9 @@ final class Contender {
 
   boolean exact;
 
+  /** Whether its score could settle a record that some bank keeps back. */
+  boolean wanted;
+
   /** Half the distance to the nearest record that it has waited for in vain. */
   double patience = Double.POSITIVE_INFINITY;
 

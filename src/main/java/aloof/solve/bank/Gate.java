@@ -135,6 +135,24 @@ final class Gate {
     };
   }
 
+  /** Whether a record is ready, and the wave's care or a limit may be why it hasn't left. */
+  boolean keepsBack(Contender one, Wave wave) {
+    return one.isReady() && (!limit.isEmpty() || !allows(one, wave));
+  }
+
+  /** Whether the last release lacked room, or a recall would beside an earlier list. */
+  boolean isCramped(Wave wave) {
+    return withheld >= 0
+        || (wave.getYields()
+            && wave.getCare() == Wave.Care.CONFINED
+            && unsent(wave).filter(id -> !log.isFree(run, id)).count()
+                > Math.max(0, spare(room(), wave)));
+  }
+
+  private Stream<RecordId> unsent(Wave wave) {
+    return sentEarlier(wave).stream().filter(id -> !tokens.isLogged(id));
+  }
+
   /** How many records left for the last like list, on another snapshot. */
   int usual(Wave wave) {
     return wave.getEarlierRun() == 0 || wave.getRepeats() ? 0 : sentEarlier(wave).size();
@@ -252,7 +270,7 @@ final class Gate {
    * all if they fit, since together they settled every other record.
    */
   void recallAll(Wave wave) {
-    List<RecordId> unsent = sentEarlier(wave).stream().filter(id -> !tokens.isLogged(id)).toList();
+    List<RecordId> unsent = unsent(wave).toList();
     List<RecordId> free = unsent.stream().filter(id -> log.isFree(run, id)).toList();
     boolean all = wave.getRepeats() && unsent.size() - free.size() <= room().again();
     again(fetch(all ? unsent : free).values().stream(), Long.MAX_VALUE);

@@ -79,9 +79,21 @@ final class Keepsakes {
     handle = -(view.scheduler().randomLong() >>> 3);
   }
 
-  /** Has the candidates shown anew: to a hub that knows none, or with better verdicts. */
+  /**
+   * Has the candidates shown anew: to a hub that knows none, or to a gateway that may have lost
+   * some.
+   */
   void restart() {
     shown.clear();
+  }
+
+  /** Has a candidate scored, and then shown again. */
+  void want(Contender one) {
+    if (!one.wanted) {
+      one.wanted = true;
+      worthy.set(one.token);
+      shown.clear(one.token);
+    }
   }
 
   /** For records that never left. Only those that took an exact search get a proof. */
@@ -106,11 +118,15 @@ final class Keepsakes {
     claims.add(claim.setId(one.id.bytes()).build());
   }
 
-  /** The next candidates whose proofs the hub is to draw up, which alone has their distances. */
-  Optional<Cascade.Parcel> next(boolean showAll) {
+  /**
+   * The next candidates whose proofs the hub is to draw up, which alone has their distances.
+   *
+   * @param share of those without company, how many are shown too
+   */
+  Optional<Cascade.Parcel> next(double share) {
     double cutoff = view.cutoff().score();
     return parcel(Batch.Purpose.COVER, unclaimed(one -> one.exact && one.isCenter(k, cutoff)))
-        .or(() -> parcel(Batch.Purpose.SHOW, unshown(showAll)))
+        .or(() -> parcel(Batch.Purpose.SHOW, unshown(share)))
         .or(
             () ->
                 parcel(
@@ -142,16 +158,22 @@ final class Keepsakes {
     return chosen;
   }
 
-  private List<Contender> unshown(boolean all) {
+  private List<Contender> unshown(double share) {
     List<Contender> unshown =
         contenders.left.stream().filter(one -> one.isAbroad() && !shown.get(one.token)).toList();
     List<Contender> fresh = unshown.stream().filter(one -> !weighed.get(one.token)).toList();
     fresh.forEach(one -> weighed.set(one.token));
-    if (!all && !fresh.isEmpty() && view.neighborhood().passesVerdictsOn()) {
+    if (share < 1 && !fresh.isEmpty() && view.neighborhood().passesVerdictsOn()) {
       withCompany(fresh).forEach(one -> worthy.set(one.token));
     }
     List<Contender> chosen =
-        unshown.stream().filter(one -> all || worthy.get(one.token)).limit(batchLimit).toList();
+        unshown.stream()
+            .filter(
+                one ->
+                    worthy.get(one.token)
+                        || Integer.toUnsignedLong(one.shuffled) < (long) (share * 0x1p32))
+            .limit(batchLimit)
+            .toList();
     chosen.forEach(one -> shown.set(one.token));
     return chosen;
   }

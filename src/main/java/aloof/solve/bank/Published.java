@@ -39,7 +39,10 @@ final class Published implements Judged {
   /** None is cited as nearer than this share of that square, which would give it away. */
   private static final double LEAST_CITED = 1 / 64.0;
 
-  /** Within one hub's {@code attempt}, a record has only one handle. It is 0 for the bank's own. */
+  /**
+   * Within one hub's {@code attempt}, a record has only one handle. It is negated for the bank's
+   * own.
+   */
   record Shown(long attempt, long handle, double[] point, double bound) {}
 
   private final BankView view;
@@ -50,6 +53,9 @@ final class Published implements Judged {
 
   /** By place: the handle of one that counts as a neighbor, or 0. */
   private final LongArrayList handles = new LongArrayList();
+
+  /** By place: every one's handle. */
+  private final LongArrayList names = new LongArrayList();
 
   private final LongHashSet counted = new LongHashSet();
   private final BitSet own = new BitSet();
@@ -79,8 +85,12 @@ final class Published implements Judged {
   void catchUp() {
     for (Shown shown = coming.poll(); shown != null; shown = coming.poll()) {
       boolean neighbor =
-          view.neighborhood().holdsAll() && shown.attempt == attempt && counted.add(shown.handle);
-      own.set(points.size(), shown.handle == 0);
+          view.neighborhood().holdsAll()
+              && shown.attempt == attempt
+              && shown.handle > 0
+              && counted.add(shown.handle);
+      own.set(points.size(), shown.handle <= 0);
+      names.add(Math.abs(shown.handle));
       points.add(shown.point);
       bounds.add(shown.bound);
       handles.add(neighbor ? shown.handle : 0);
@@ -205,6 +215,26 @@ final class Published implements Judged {
       one.seen = points.size();
       one.foreign = foreign.list();
       one.lower(Score.of(one.neighbors(k), k), Rung.FOREIGN);
+    }
+  }
+
+  /** The handles of the candidates near enough to settle any of some records, if they scored 0. */
+  List<Long> near(List<Contender> records) {
+    double mean = view.cutoff().score() / k;
+    List<Within> all =
+        records.stream()
+            .filter(_ -> view.neighborhood().passesVerdictsOn())
+            .map(one -> new Within(one.point, 1.001 * mean * mean, new ArrayList<>()))
+            .toList();
+    search(all, since);
+    return all.stream().flatMap(one -> one.places.stream()).map(names::get).distinct().toList();
+  }
+
+  private record Within(double[] point, double limit, List<Integer> places)
+      implements FilteredPoints.Query {
+    @Override
+    public void visit(int place, double square) {
+      places.add(place);
     }
   }
 

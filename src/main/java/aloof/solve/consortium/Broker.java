@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -76,6 +77,7 @@ final class Broker {
   private final List<CompletableFuture<Distances>> showing = new ArrayList<>();
   private final List<CompletableFuture<Distances>> proving = new ArrayList<>();
 
+  private Demand demand = Demand.USUAL;
   private @Nullable Trail trail;
   private long batches;
   private long copies;
@@ -107,6 +109,15 @@ final class Broker {
   /** The pairs of a candidate and a bank that it was sent to. */
   long copies() {
     return copies;
+  }
+
+  /** Follows a demand from now on, and returns the tokens of the bank's records that it wants. */
+  List<Integer> heed(Demand latest) {
+    demand = latest;
+    return known.entrySet().stream()
+        .filter(one -> latest.wanted().contains(one.getValue().handle))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** For a gateway that has taken over. */
@@ -247,7 +258,12 @@ final class Broker {
     List<CompletableFuture<Distances>> made =
         ask(
             inquiry.setExhaustive(first.exact),
-            route.stretch(0, toAll || first.exact ? 1 : first.probed));
+            route.stretch(0, toAll || first.exact ? 1 : first.probed).stream()
+                .filter(
+                    leg ->
+                        batch.getPurpose() != Batch.Purpose.SHOW
+                            || demand.audience().test(leg.bank()))
+                .toList());
     if (!claims.serveAgain() && RARE * all.size() < known.size()) {
       proving.addAll(made);
     } else if (covers) {

@@ -67,6 +67,9 @@ public final class Hub {
   private final Progress.Builder progress = Progress.newBuilder();
   private final Participants banks;
 
+  /** That of the last count. */
+  private Demand demand = Demand.USUAL;
+
   /** The number of the last {@link Wave}. */
   private int orders;
 
@@ -91,7 +94,7 @@ public final class Hub {
 
     earlierCopies = keeper.copies();
     precedent = isLadder() ? keeper.precedent() : Optional.empty();
-    thrift = new Thrift(question, precedent);
+    thrift = new Thrift(question, calls.names.size(), precedent);
     sizer = new Sizer(question, calls.names.size());
   }
 
@@ -203,6 +206,7 @@ public final class Hub {
       return counts;
     }
     int[] shares = sizer.divide(wave, counts);
+    demand = Demand.of(wave, counts);
 
     wave.setSenders(senders());
     keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
@@ -216,7 +220,7 @@ public final class Hub {
   /** A wave of an audit or of the classic method. */
   private List<WaveReport> round(Wave.Builder wave) {
     keeper.clock().enter(Phase.BOUNDS_AND_SCORES);
-    wave.setWidth(Rounds.size(question, wave.getMissing(), banks.count(Broker::candidates)));
+    wave.setWidth(Rounds.size(question, wave.getMissing(), calls.names.size()));
     int[] shares = Rounds.divide(question, wave, send(wave.clone().setCounting(true), _ -> 0));
     return send(wave, bank -> shares[bank]);
   }
@@ -227,13 +231,13 @@ public final class Hub {
 
   /** Ends the run if a bank's limit keeps it from going on, and nothing else is left to try. */
   private Optional<Outcome> atLimit(Wave.Builder wave, List<WaveReport> reports, boolean stuck) {
-    if (stuck && wave.getYields() && reports.stream().anyMatch(WaveReport::hasWithheld)) {
+    if (stuck && wave.getYields() && reports.stream().anyMatch(WaveReport::getCramped)) {
       keeper.clock().enter(Phase.TURN);
       banks.await(earlier.ended);
       return Optional.empty();
     }
     return thrift
-        .review(reports, stuck, goesOn())
+        .review(reports, stuck, goesOn(), banks.count(Broker::candidates))
         .map(limit -> new Outcome.OutOfReach(limit + howFar(reports)));
   }
 
@@ -261,6 +265,7 @@ public final class Hub {
             bank,
             wave.toBuilder()
                 .setMost(most.applyAsInt(bank))
+                .addAllWanted(banks.broker(bank).heed(demand))
                 .setLeast(thrift.least(calls.names.get(bank)))
                 .setUsualOwnCutoff(sizer.usualOwnCutoff(calls.names.get(bank))),
             cutoff);

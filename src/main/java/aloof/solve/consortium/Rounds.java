@@ -12,13 +12,13 @@ import java.util.function.DoubleUnaryOperator;
 final class Rounds {
   private Rounds() {}
 
-  /** An audit's grow by an eighth of its candidates, as far as an own list needs. */
-  static int size(Question question, int missing, long candidates) {
+  /** Each of an audit's waves reads all records, so one has room for the entries of all lists. */
+  static int size(Question question, int missing, int banks) {
     int top = question.getTop();
-    int size =
-        question.getMethod() != Question.Method.CLASSIC
-            ? Math.clamp(candidates / 8, top, top + question.getPerBank())
-            : question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000);
+    if (question.getMethod() == Question.Method.AUDIT) {
+      return top + banks * question.getPerBank();
+    }
+    int size = question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000);
     // Until there is a cut-off, every record is open.
     return missing == 0 ? size : Math.min(size, missing + top / 4);
   }

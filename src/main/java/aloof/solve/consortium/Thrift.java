@@ -16,8 +16,17 @@ import java.util.Optional;
  * rerun, those that the first run didn't send. The last records to leave are mostly needless. So
  * the run waits until nothing else moves, and then tries what costs no limit anything, before it
  * lets a new record out or gives up.
+ *
+ * <p>Nobody knows which candidates lie near a record that stays at home, but a few mostly settle
+ * it. So a recall shows ever more of them, and only to the banks that still have open records.
  */
 final class Thrift {
+  /** Each wave of a recall shows this many times the candidates. */
+  private static final int GROWTH = 4;
+
+  /** Once a rerun's wave adds under one candidate in so many, a recall sends the rest together. */
+  private static final int TRICKLE = 16;
+
   private final long earlierRun;
   private final boolean repeats;
 
@@ -30,10 +39,20 @@ final class Thrift {
    */
   private double least;
 
+  /** Of all lists. A recall begins by showing about twice as many candidates. */
+  private final int places;
+
+  /** The share of the candidates that a recall has come to. Its first wave only sends them. */
+  private double shown;
+
+  /** The candidates at the last review. */
+  private long sent;
+
   /** The run that this one repeats, for as long as its cut-offs are relied on. */
   private Optional<Precedent> first;
 
-  Thrift(Question question, Optional<Precedent> precedent) {
+  Thrift(Question question, int banks, Optional<Precedent> precedent) {
+    places = question.getTop() + banks * question.getPerBank();
     Optional<Question> earlier = precedent.map(Precedent::question);
     earlierRun = earlier.map(Question::getRun).orElse(0L);
     repeats = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
@@ -52,7 +71,14 @@ final class Thrift {
   }
 
   Wave.Builder guide(Wave.Builder wave) {
-    return wave.setEarlierRun(earlierRun).setRepeats(repeats).setCare(cares.element());
+    return wave.setEarlierRun(earlierRun)
+        .setRepeats(repeats)
+        .setCare(cares.element())
+        .setShown(isRecalling() ? shown : 0);
+  }
+
+  private boolean isRecalling() {
+    return cares.element() == Care.RECALLING;
   }
 
   /**
@@ -78,8 +104,10 @@ final class Thrift {
    *
    * @param stuck whether the wave has changed nothing
    * @param goesOn whether the next run will go on from where a limit ends this one
+   * @param candidates of all banks so far
    */
-  Optional<String> review(List<WaveReport> reports, boolean stuck, boolean goesOn) {
+  Optional<String> review(
+      List<WaveReport> reports, boolean stuck, boolean goesOn, long candidates) {
     Optional<WaveReport> highest =
         reports.stream()
             .filter(WaveReport::hasWithheld)
@@ -87,7 +115,14 @@ final class Thrift {
     Optional<WaveReport> limited = highest.filter(report -> !report.getLimit().isEmpty());
     least = goesOn ? 0 : limited.map(WaveReport::getWithheld).orElse(0.0);
     first = first.filter(_ -> !stuck || highest.isPresent());
-    if (cares.element() == Care.RECALLING || (stuck && highest.isPresent() && cares.size() > 1)) {
+    boolean trickles =
+        repeats && cares.contains(Care.RECALLING) && TRICKLE * (candidates - sent) < candidates;
+    sent = candidates;
+    if (isRecalling() && shown < 1) {
+      shown = Math.min(1, shown > 0 ? GROWTH * shown : 2.0 * places / (double) (1 + candidates));
+      return Optional.empty();
+    }
+    if (isRecalling() || ((stuck || trickles) && highest.isPresent() && cares.size() > 1)) {
       cares.remove();
       return Optional.empty();
     }
