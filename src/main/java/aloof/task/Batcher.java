@@ -25,6 +25,9 @@ public final class Batcher<Q, R> {
   private final SerialQueue turns;
   private final Deque<Waiting<Q, R>> waiting = new ArrayDeque<>();
 
+  /** Of the last batch. Guarded by the turns. */
+  private long begunAt;
+
   /**
    * @param work may block. It gives a reply for each request, or fails them all
    * @param mostSize of a batch with more than one request
@@ -43,9 +46,15 @@ public final class Batcher<Q, R> {
     this.patience = patience;
     this.scheduler = scheduler;
     this.turns = new SerialQueue(scheduler);
+    this.begunAt = scheduler.nanos();
   }
 
   public R ask(Q request) {
+    return ask(request, Duration.ZERO);
+  }
+
+  /** The same, but unless another request starts its batch, that follows the last by this gap. */
+  public R ask(Q request, Duration gap) {
     var mine =
         new Waiting<Q, R>(
             request, size.applyAsLong(request), scheduler.nanos(), new CompletableFuture<>());
@@ -56,6 +65,11 @@ public final class Batcher<Q, R> {
         turns.take(
             () -> {
               while (!mine.reply().isDone()) {
+                long early = begunAt + gap.toNanos() - scheduler.nanos();
+                if (early > 0) {
+                  scheduler.sleep(Duration.ofNanos(early));
+                }
+                begunAt = scheduler.nanos();
                 run(nextBatch());
               }
               return mine.reply();

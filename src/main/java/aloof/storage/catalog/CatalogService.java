@@ -21,6 +21,7 @@ import aloof.rpc.Role;
 import aloof.task.Batcher;
 import aloof.task.Scheduler;
 import aloof.task.SharedRounds;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 
@@ -38,6 +39,14 @@ public final class CatalogService {
 
   /** With the command's own time, this is within a caller's 20 s. */
   private static final Duration LONGEST_TURN = Duration.ofSeconds(10);
+
+  // With so many loads under way, a member's entries of commits are this far apart for each.
+  private static final int CROWD = 32;
+  private static final Duration GAP_A_LOAD = Duration.ofNanos(500_000);
+  private static final Duration LONGEST_GAP = Duration.ofMillis(100);
+
+  /** A day's load takes seconds. One that began earlier is a large one, or was given up. */
+  private static final Duration UNDER_WAY_FOR = Duration.ofSeconds(30);
 
   private record Hold(long ticket, long untilNanos) {}
 
@@ -203,7 +212,8 @@ public final class CatalogService {
       }
       signed.setMostCompactions(CompactionQuota.most(catalog.head()));
     }
-    CatalogResult result = commands.ask(signed.build());
+    CatalogResult result =
+        commands.ask(signed.build(), command.hasCommit() ? gap() : Duration.ZERO);
     if (result.hasRefusal()) {
       throw new Refusal(result.getRefusal());
     }
@@ -213,6 +223,21 @@ public final class CatalogService {
           query(CatalogQuery.newBuilder().setMinRevision(result.getRevision()).build()));
     }
     return reply.build();
+  }
+
+  /**
+   * An entry costs each member many times what a commit in it does. Unpaced, a large bank's commits
+   * make entries as fast as the leader's core can. The last loads find few others, and don't wait.
+   */
+  private Duration gap() {
+    long lately = scheduler.now().plus(Catalog.LOAD_LIFE).minus(UNDER_WAY_FOR).toEpochMilli();
+    long loads =
+        catalog.head().getOpenTicketsList().stream()
+            .filter(ticket -> ticket.getExpiresMillis() > lately)
+            .count();
+    return loads < CROWD
+        ? Duration.ZERO
+        : Comparators.min(GAP_A_LOAD.multipliedBy(loads), LONGEST_GAP);
   }
 
   private CatalogHead revision() {

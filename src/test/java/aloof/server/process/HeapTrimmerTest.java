@@ -68,7 +68,8 @@ class HeapTrimmerTest {
             .start();
     String said = new String(node.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, node.waitFor(), said);
-    // The slack is 224 MiB, and the young generation 64. The launcher's ratio alone would keep 1,200.
+    // The slack is 224 MiB, and the young generation 64. The launcher's ratio alone would keep
+    // 1,200.
     int heapMib = Integer.parseInt(said);
     assertTrue(heapMib > LIVE_MIB + 200 && heapMib < LIVE_MIB + 320, heapMib + " MiB");
   }

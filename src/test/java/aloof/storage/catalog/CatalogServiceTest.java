@@ -8,6 +8,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogReply;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Caller;
 import aloof.rpc.Method;
@@ -42,6 +43,7 @@ class CatalogServiceTest {
   private int atTheLog;
   private int mostAtTheLog;
   private int entries;
+  private Duration logTime = Duration.ofMillis(100);
 
   @BeforeEach
   void serve() {
@@ -69,7 +71,7 @@ class CatalogServiceTest {
           if (List.of("submit", "catchUp").contains(method.getName())) {
             mostAtTheLog = Math.max(mostAtTheLog, ++atTheLog);
             entries += method.getName().equals("submit") ? 1 : 0;
-            member.sleep(Duration.ofMillis(100));
+            member.sleep(logTime);
             atTheLog--;
           }
           try {
@@ -118,6 +120,42 @@ class CatalogServiceTest {
     allCall(BankCalls.QUERY, _ -> CatalogQuery.newBuilder().setLatest(true).build())
         .forEach(update -> assertEquals(catalog.head(), update.getHead()));
     assertEquals(1, mostAtTheLog);
+  }
+
+  /** Begins the loads together, commits one each 5 ms after a wait, and counts those entries. */
+  private int entriesOfCommits(String name, int loads, Duration wait) {
+    logTime = Duration.ZERO;
+    List<CompletableFuture<CatalogReply>> begun =
+        IntStream.range(0, loads)
+            .mapToObj(i -> send(CatalogCommand.newBuilder().setBegin(name + i)))
+            .toList();
+    sim.runFor(wait);
+    entries = 0;
+    long position = catalog.head().getPosition();
+    for (int i = 0; i < loads; i++) {
+      var command = CatalogCommand.newBuilder();
+      command
+          .getCommitBuilder()
+          .getWrittenBuilder()
+          .setTicket(begun.get(i).join().getResult().getTicket());
+      command.getCommitBuilder().getReceiptBuilder().setKey(name + i).setDeletion(true);
+      var _ = send(command);
+      sim.runFor(Duration.ofMillis(5));
+    }
+    sim.runFor(Duration.ofMillis(100));
+    assertEquals(position + loads, catalog.head().getPosition());
+    return entries;
+  }
+
+  private CompletableFuture<CatalogReply> send(CatalogCommand.Builder command) {
+    return callers.call("member", BankCalls.COMMAND, command.build(), Duration.ofSeconds(20));
+  }
+
+  @Test
+  void aCrowdsCommitsShareEntriesHoweverQuickTheLogIs() {
+    int crowd = entriesOfCommits("day ", CALLERS, Duration.ofSeconds(3));
+    int large = entriesOfCommits("first load ", CALLERS, Duration.ofMinutes(1));
+    assertTrue(2 * crowd < large, crowd + " and " + large + " entries");
   }
 
   @Test
