@@ -161,7 +161,7 @@ final class BankWaves extends BankPart {
     EntryMessage shared = request.getCutoff();
     showsAll = order.getWave().getSenders() > 0;
     Cascade rungs =
-        cascade != null ? cascade : new Cascade(view, question, contenders, home, order.getWave());
+        cascade != null ? cascade : new Cascade(view, question, contenders, ring, order.getWave());
     cascade = rungs;
     if (wave != order.getWave().getNumber()) {
       rungs.begin(start(order.getWave(), shared), Level.isFinal(order.getWave().getRound()));

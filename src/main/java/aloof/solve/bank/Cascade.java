@@ -28,6 +28,9 @@ final class Cascade {
   /** For fewer candidates, the trips to the hub cost more than the probes that they could spare. */
   private static final int FEW = 64;
 
+  /** The same where each trip waits for the slowest of very many machines. */
+  private static final int FEW_AMONG_MANY = 256;
+
   /** Some candidates for one rung, or for proofs. */
   record Parcel(List<Contender> records, Batch.Builder batch) {}
 
@@ -36,7 +39,8 @@ final class Cascade {
   private final int batchLimit;
   private final boolean lasting;
   private final Contenders contenders;
-  private final HomeLadder home;
+  private final ExactAtHome home;
+  private final int few;
 
   /** This bank's rungs, from 0 on. The exact search follows the last. */
   private final double[] reaches;
@@ -48,8 +52,9 @@ final class Cascade {
   private int turn;
   private final Deque<Parcel> due = new ArrayDeque<>();
 
-  Cascade(BankView view, Question question, Contenders contenders, HomeLadder home, Wave wave) {
-    this.home = home;
+  Cascade(BankView view, Question question, Contenders contenders, Ring ring, Wave wave) {
+    home = new ExactAtHome(view, ring);
+    few = Chooser.isHurried(wave) ? FEW_AMONG_MANY : FEW;
     lasting = Reuse.servesAgain(question);
     this.view = view;
     this.contenders = contenders;
@@ -113,17 +118,21 @@ final class Cascade {
             .filter(one -> !one.exact && one.step >= HomeLadder.READY && one.step < exactStep)
             .filter(one -> !isCenter(one) && isDue(one, floor))
             .toList();
-    if (waiting.size() < FEW) {
+    if (waiting.size() < few) {
       waiting.forEach(Cascade::restart);
     }
   }
 
   private Parcel parcel(List<Contender> records, int rung, int together) {
     boolean exact = rung + 1 == reaches.length;
-    int next = exact || together >= FEW ? rung + 1 : reaches.length - 1;
+    int next = exact || together >= few ? rung + 1 : reaches.length - 1;
     var batch = Batch.newBuilder().setPurpose(exact ? Batch.Purpose.SCORE : Batch.Purpose.PROBE);
     if (!exact) {
       batch.setFrom(reaches[rung]).setTo(reaches[next]);
+      // Of a whole wave, too few will need a score.
+      if (next == reaches.length - 1 && (rung > 0 || together < few)) {
+        home.expect(records);
+      }
     }
     if (exact || rung == 0) {
       batch.setHome(

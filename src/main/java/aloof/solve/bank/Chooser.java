@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +54,9 @@ final class Chooser {
 
   /** A window with under one record in so many seldom has two of one group. */
   private static final int THIN = 20;
+
+  /** With so many machines in the other banks, any step in turn costs about a second. */
+  private static final int MANY_MACHINES = 96;
 
   private final BankView view;
   private final int top;
@@ -98,6 +103,10 @@ final class Chooser {
 
   static boolean isThin(BankView view) {
     return THIN * view.listable() < view.records();
+  }
+
+  static boolean isHurried(Wave wave) {
+    return wave.getForeignSections() >= MANY_MACHINES;
   }
 
   /** The likely scores of those that have left or are ready. */
@@ -158,15 +167,20 @@ final class Chooser {
         : round == 0
             ? wave.getUsualOwnCutoff()
             : Doubles.max(
-                wave.getUsualOwnCutoff(),
+                wave.getRound() <= Level.FIRST_FINAL ? wave.getUsualOwnCutoff() : 0,
                 aim.of(round, expected(wave).reaching()),
-                lasting
-                    ? 0
-                    : aim.least(
-                        wave.getRound(),
-                        contenders.left.stream()
-                            .filter(one -> one.exact)
-                            .mapToDouble(one -> one.bound)));
+                lasting ? 0 : aim.least(wave.getRound(), scores()),
+                ownCutoff());
+  }
+
+  private DoubleStream scores() {
+    return contenders.left.stream().filter(one -> one.exact).mapToDouble(one -> one.bound);
+  }
+
+  /** It holds also while the shared list has none. */
+  private double ownCutoff() {
+    double[] rising = scores().sorted().toArray();
+    return rising.length < perBank ? 0 : rising[rising.length - perBank];
   }
 
   /** Records under this wait, since they are not expected to be needed. */
@@ -186,7 +200,11 @@ final class Chooser {
 
   /** Takes the records that the next wave is likely to want up the rungs at home. */
   void prepare(Wave wave) {
-    home.climb(width(wave.toBuilder().setRound(1).build()), () -> level(wave), _ -> true);
+    long wanted = width(wave.toBuilder().setRound(1).build());
+    var _ =
+        isHurried(wave)
+            ? home.ready(wanted, () -> level(wave), _ -> true, true)
+            : home.climb(wanted, () -> level(wave), _ -> true);
   }
 
   /** How many leave in a first wave, whatever the other banks' bounds. */
@@ -240,17 +258,18 @@ final class Chooser {
     double floor = wave.hasGroupFloor() ? wave.getGroupFloor() : Double.POSITIVE_INFINITY;
     Predicate<Contender> allowed = one -> gate.allows(one, wave);
     // A rerun's own records may be fewer than wanted, and all others would climb in their search.
+    Predicate<Contender> sought =
+        wave.getCare() == Wave.Care.CONFINED || view.cutoff().score() == 0
+            ? among
+            : among.and(allowed);
+    DoubleSupplier least = () -> Math.max(wave.getLeast(), Math.min(floor, level(wave)));
+    boolean hurried = isHurried(wave) && !lasting;
+    // A first wave lies far over its level, and the next is prepared while it is abroad.
     List<Contender> ready =
-        home
-            .ready(
-                wanted,
-                () -> Math.max(wave.getLeast(), Math.min(floor, level(wave))),
-                wave.getCare() == Wave.Care.CONFINED || view.cutoff().score() == 0
-                    ? among
-                    : among.and(allowed))
-            .stream()
-            .filter(allowed)
-            .toList();
+        (hurried && wave.getRound() == 0
+                ? home.climb(wanted, least, sought)
+                : home.ready(wanted, least, sought, hurried))
+            .stream().filter(allowed).toList();
     if (ready.isEmpty()) {
       // A rerun scores all its candidates if one that its first run kept at home stays open.
       home.searchFor(

@@ -2,7 +2,6 @@ package aloof.solve.bank;
 
 import aloof.index.search.Climber;
 import aloof.index.search.Ranking;
-import aloof.index.search.Search;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Adoption;
@@ -23,7 +22,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -87,6 +85,7 @@ final class HomeLadder {
   private final Contenders contenders;
   private final Centers centers;
   private final Published published;
+  private final ExactAtHome exact;
 
   /** What exact searches have left of the probes' bounds. */
   private final List<Double> kept = new ArrayList<>();
@@ -105,6 +104,7 @@ final class HomeLadder {
     this.inflow = inflow;
     this.contenders = contenders;
     this.centers = centers;
+    exact = new ExactAtHome(view, ring);
     k = view.k();
     lasting = Reuse.servesAgain(question);
   }
@@ -116,17 +116,22 @@ final class HomeLadder {
         : sections > HomeBounds.NEAR_SECTIONS ? WHOLE_BANK : EXACT;
   }
 
-  /** The best so many that are ready and over the floor, or all if there are fewer. */
-  List<Contender> ready(long wanted, DoubleSupplier floor, Predicate<Contender> among) {
-    for (int searched = 0; ; ) {
+  /**
+   * The best so many that are ready and over the floor, or all if there are fewer.
+   *
+   * @param hurried whether a step costs more than the few disclosures that it could spare
+   */
+  List<Contender> ready(
+      long wanted, DoubleSupplier floor, Predicate<Contender> among, boolean hurried) {
+    for (int room = hurried ? 0 : MOST_DOUBTFUL; ; ) {
       List<Contender> best = climb(wanted, floor, among);
       List<Contender> doubtful =
-          doubtful(best, Math.max(floor.getAsDouble(), view.cutoff().score()), searched);
+          doubtful(best, Math.max(floor.getAsDouble(), view.cutoff().score()), room, hurried);
       if (doubtful.isEmpty()) {
         return best;
       }
       search(doubtful);
-      searched += doubtful.size();
+      room -= doubtful.size();
     }
   }
 
@@ -163,16 +168,16 @@ final class HomeLadder {
    * Those that an exact search may well keep at home. It costs ten probes and more, and takes about
    * 1% off a bound, so the others leave without one. A few get theirs anyway, which shows how much.
    */
-  private List<Contender> doubtful(List<Contender> ready, double floor, int searched) {
+  private List<Contender> doubtful(List<Contender> ready, double floor, int room, boolean hurried) {
     List<Contender> unsearched = ready.stream().filter(one -> !one.searched).toList();
-    if (kept.size() < LEAST_BEAM || unsearched.size() <= LEAST_BEAM) {
+    if (kept.size() < LEAST_BEAM || (!hurried && unsearched.size() <= LEAST_BEAM)) {
       return unsearched.reversed().stream().limit(LEAST_BEAM).toList();
     }
     double median = Quantiles.median().compute(kept);
     double share = Math.min(TRUSTED, median);
     return unsearched.reversed().stream()
         .filter(one -> share * one.bound <= floor)
-        .limit(median < VERY_LOOSE ? Long.MAX_VALUE : Math.max(0, MOST_DOUBTFUL - searched))
+        .limit(median < VERY_LOOSE ? Long.MAX_VALUE : Math.max(0, room))
         .toList();
   }
 
@@ -324,7 +329,7 @@ final class HomeLadder {
   }
 
   private void search(List<Contender> records) {
-    Iterator<double[]> lists = exact(records, one -> one.square).iterator();
+    Iterator<double[]> lists = exact.search(records);
     for (Contender one : records) {
       double probed = Score.of(one.home, k);
       one.home = lists.next();
@@ -340,30 +345,5 @@ final class HomeLadder {
       one.lower(Score.of(one.home, k), Rung.EXACT);
       one.lower(Score.of(one.neighbors(k), k), Rung.PROOF);
     }
-  }
-
-  /**
-   * Exactly those of some candidates' nearest squares at home that can count for their scores. No
-   * record does that lies outside a radius with k others in it.
-   */
-  List<double[]> forScores(List<Contender> records) {
-    Iterator<double[]> found =
-        exact(
-                records.stream().filter(one -> !one.searched).toList(),
-                one -> Math.min(one.square, one.pooledSquare))
-            .iterator();
-    return records.stream().map(one -> one.searched ? one.home : found.next()).toList();
-  }
-
-  /** Each record's nearest k within a squared radius, without itself. */
-  private List<double[]> exact(List<Contender> records, ToDoubleFunction<Contender> square) {
-    if (records.isEmpty()) {
-      return List.of();
-    }
-    List<double[]> lists = new ArrayList<>();
-    List<Search.Query> queries =
-        Lists.transform(records, one -> new Search.Query(one.point, square.applyAsDouble(one)));
-    view.timed("an exact search", records.size(), () -> lists.addAll(ring.exact(queries)));
-    return view.withoutSelves(Lists.transform(records, one -> one.id), lists);
   }
 }

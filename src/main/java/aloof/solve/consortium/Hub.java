@@ -196,7 +196,7 @@ public final class Hub {
       List<WaveReport> reports = banks.withAll(bank -> both.drive(banks.broker(bank)));
       if (both.areOver()) {
         sizer.passUsual();
-        progress.setRound(progress.getRound() + 1);
+        progress.setRound(progress.getRound() + both.waves() - 1);
       }
       return reports;
     }
