@@ -1,6 +1,7 @@
 package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Entry;
@@ -8,6 +9,7 @@ import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.Wave;
 import aloof.solve.consortium.RunKeeper;
+import aloof.solve.shard.Spread;
 import aloof.synthetic.BankShares;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Timeline;
@@ -18,6 +20,7 @@ import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +79,65 @@ class DayWavesTest {
     assertEquals(truth, consortium.run(day()).list());
   }
 
+  @Test
+  void aBankWhoseOwnListEndsUnderTheGuideGoesOnWhileAnotherIsAtItsSecondWave() {
+    consortium.run(day());
+    RunKeeper.Precedent last = consortium.last(day());
+    days.next(true);
+    List<Entry> truth = consortium.run(day().setMethod(Question.Method.CLASSIC)).list();
+    consortium.remember(scaled(last, 1.3));
+    var third = new CompletableFuture<Boolean>();
+    consortium.listener =
+        (request, reply) -> {
+          Wave wave = request.getAdvance().getWave();
+          if (wave.getRound() > 2 && reply.getAdvance().hasBatch()) {
+            third.complete(true);
+          } else if (reply.getBank().equals(Generator.bankName(0)) && wave.getRound() == 2) {
+            third.orTimeout(2, TimeUnit.MINUTES).join();
+          }
+        };
+    assertEquals(truth, consortium.run(day()).list());
+  }
+
+  @Test
+  void amongManyMachinesNoExactSearchHoldsBackTheFirstWave() {
+    consortium.run(day());
+    RunKeeper.Precedent last = consortium.last(day());
+    days.next(true);
+    List<Entry> truth = consortium.run(day().setMethod(Question.Method.CLASSIC)).list();
+    consortium.remember(last);
+    long usual = consortium.run(day()).disclosed();
+
+    consortium.remember(last);
+    consortium.steerer =
+        request -> {
+          var told = request.toBuilder();
+          if (told.hasAdvance()) {
+            told.getAdvanceBuilder().getWaveBuilder().setForeignSections(1000);
+          }
+          return told.build();
+        };
+    var released = new AtomicBoolean();
+    var early = new AtomicBoolean();
+    consortium.charged = (_, _) -> released.set(true);
+    consortium.watcher =
+        (_, request) -> early.compareAndSet(false, Spread.isExact(request) && !released.get());
+    var hurried = consortium.run(day());
+    assertEquals(truth, hurried.list());
+    assertTrue(released.get());
+    assertFalse(early.get());
+    assertTrue(hurried.disclosed() <= 1.3 * usual, hurried.disclosed() + " against " + usual);
+  }
+
+  private static RunKeeper.Precedent scaled(RunKeeper.Precedent last, double factor) {
+    return new RunKeeper.Precedent(
+        last.question(),
+        Lists.transform(last.list(), one -> new Entry(one.bank(), one.id(), factor * one.score())),
+        last.records(),
+        last.recordsInWindow(),
+        Maps.transformValues(last.ownCutoffs(), cutoff -> factor * cutoff));
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {100, 0.01})
   void aGuideThatIsFarOffChangesNoListAndCostsFewRecords(double factor) {
@@ -83,14 +145,7 @@ class DayWavesTest {
     RunKeeper.Precedent last = consortium.last(day());
     days.next(true);
     List<Entry> truth = consortium.run(day().setMethod(Question.Method.CLASSIC)).list();
-    consortium.remember(
-        new RunKeeper.Precedent(
-            last.question(),
-            Lists.transform(
-                last.list(), one -> new Entry(one.bank(), one.id(), factor * one.score())),
-            last.records(),
-            last.recordsInWindow(),
-            Maps.transformValues(last.ownCutoffs(), cutoff -> factor * cutoff)));
+    consortium.remember(scaled(last, factor));
     var guided = consortium.run(day());
     assertEquals(truth, guided.list());
     consortium.remember(last);
