@@ -326,6 +326,7 @@ final class Ring {
       SearchKind.Builder kind,
       int first,
       int count) {
+    SearchKind claiming = kind.clone().setSections(size()).build();
     var _ =
         inParts(
             queries.size(),
@@ -333,7 +334,7 @@ final class Ring {
               var step =
                   ShardRequest.newBuilder()
                       .setSearch(
-                          Codec.search(queries.subList(from, to), kind.build())
+                          Codec.search(queries.subList(from, to), claiming)
                               .addAllClaims(claims.subList(from, to)));
               return within(
                   view.shards().header(step).build(), count < size() ? first : anywhere(), count);
