@@ -326,7 +326,6 @@ final class Ring {
       SearchKind.Builder kind,
       int first,
       int count) {
-    SearchKind claiming = kind.clone().setSections(size()).build();
     var _ =
         inParts(
             queries.size(),
@@ -334,7 +333,7 @@ final class Ring {
               var step =
                   ShardRequest.newBuilder()
                       .setSearch(
-                          Codec.search(queries.subList(from, to), claiming)
+                          Codec.search(queries.subList(from, to), kind.build())
                               .addAllClaims(claims.subList(from, to)));
               return within(
                   view.shards().header(step).build(), count < size() ? first : anywhere(), count);

@@ -39,23 +39,7 @@ import org.apache.lucene.internal.hppc.LongHashSet;
  */
 public final class ShardProofs {
   /** A claim, and different records near its point, nearest first. */
-  public record Finding(Claim claim, List<Search.Neighbor> near) {
-    /** A group's proof wants all its members. */
-    private Finding trimmed(int most) {
-      return claim.hasGroupBound() || near.size() <= most
-          ? this
-          : new Finding(claim, near.subList(0, most));
-    }
-  }
-
-  /**
-   * A bank keeps about so many times k witnesses of a lone record at most, though the last ring may
-   * reach into a crowd. Ids are hashed, so each section has a like part of the bank's nearest.
-   */
-  private static final int IN_A_BANK = 4;
-
-  /** A section's further witnesses, for what chance gives it. */
-  private static final int BY_CHANCE = 4;
+  public record Finding(Claim claim, List<Search.Neighbor> near) {}
 
   /** A piece's partition, and the reference of its first row. */
   private record Home(PieceId id, int partition, int firstRef) {}
@@ -293,10 +277,8 @@ public final class ShardProofs {
                 });
   }
 
-  /** Keeps the records found within each claim's last ring, in a bank of so many sections. */
-  public void prove(List<Finding> found, int sections) {
-    int most = Math.ceilDiv(IN_A_BANK * (k + 1), Math.max(1, sections)) + BY_CHANCE;
-    List<Finding> findings = found.stream().map(one -> one.trimmed(most)).toList();
+  /** Keeps the records that searches have found within each claim's last ring. */
+  public void prove(List<Finding> findings) {
     findings.stream()
         .filter(one -> !one.claim.getPassing())
         .flatMap(one -> one.near.stream())

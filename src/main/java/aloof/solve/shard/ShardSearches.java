@@ -169,7 +169,7 @@ final class ShardSearches {
     note(anew, some -> find(some, most, new Search.Probe(kind.getCells(), true)), findings);
     int cells = SPARE * Climber.probeCells(0, kind.getNeighbors());
     note(again, some -> new Search(index, scheduler).beside(some, known, most, cells), findings);
-    proofs.prove(findings, kind.getSections());
+    proofs.prove(findings);
     return Collections.nCopies(asks.size(), new Answer(Squares.NONE, null));
   }
 
