@@ -180,6 +180,8 @@ final class ProofTable {
   ProofTable aged(long snapshot, boolean checkedAll, IntPredicate used) {
     int step = snapshot > age.snapshot ? 1 : 0;
     long unseen = snapshot < age.snapshot ? 0 : age.unseen + step;
+    // Without any part that waits, the count would only shorten the lives of later ones.
+    boolean[] waiting = {false};
     long[] kept =
         withPlaces(
             part -> {
@@ -193,9 +195,13 @@ final class ProofTable {
               if (idle(part) + steps > MOST_IDLE) {
                 return -1;
               }
-              return alwaysChecked || checkedAll ? place + steps : place;
+              if (alwaysChecked || checkedAll) {
+                return place + steps;
+              }
+              waiting[0] = true;
+              return place;
             });
-    Age now = snapshot < age.snapshot ? age : new Age(snapshot, checkedAll ? 0 : unseen);
+    Age now = snapshot < age.snapshot ? age : new Age(snapshot, waiting[0] ? unseen : 0);
     return now.equals(age) && Arrays.equals(kept, words) ? this : new ProofTable(pieces, kept, now);
   }
 

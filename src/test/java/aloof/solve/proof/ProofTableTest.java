@@ -39,6 +39,13 @@ class ProofTableTest {
   }
 
   @Test
+  void aNewPartDoesNotInheritTheAgeOfThoseThatHaveGone() {
+    var part = new Part(3, Role.WITNESS, PIECE, 0, 0, 0);
+    ProofTable table = afterDays(33).with(List.of(), List.of(part));
+    assertEquals(List.of(0), idle(table.aged(34, false, _ -> false)));
+  }
+
+  @Test
   void eachSnapshotCountsOnceWhicheverListChecksFirst() {
     ProofTable dayFirst = afterDays(5).aged(5, true, _ -> false);
     ProofTable dayLast = afterDays(4).aged(5, true, _ -> false).aged(5, false, _ -> false);
