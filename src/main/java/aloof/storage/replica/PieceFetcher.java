@@ -69,7 +69,7 @@ public final class PieceFetcher {
 
   /** For each partition, the pieces of records that a position sees, newest first. */
   List<List<ListedPiece>> visible(CatalogView view, List<Integer> partitions, long position) {
-    slices.ensure(view, partitions, position);
+    slices.ensure(self, view, partitions, position);
     return partitions.stream().map(p -> open(view, p, position, false)).toList();
   }
 
@@ -88,7 +88,7 @@ public final class PieceFetcher {
 
   /** All of a partition's pieces, newest first, and then those of its history. */
   List<ListedPiece> all(CatalogView view, int partition) {
-    slices.ensure(view, List.of(partition), Long.MAX_VALUE);
+    slices.ensure(self, view, List.of(partition), Long.MAX_VALUE);
     return open(view, partition, Long.MAX_VALUE, true);
   }
 
@@ -111,6 +111,7 @@ public final class PieceFetcher {
     int partition = batch.getFirst().getPartition();
     int holders = view.placement().copies() - (view.placement().holds(self, partition) ? 1 : 0);
     int asked = 0;
+    BankMachine silent = null;
     List<BankMachine> sources = view.placement().ranked(partition);
     for (BankMachine source : peers.bestFirst(sources, follower.down())) {
       List<PieceRef> wanted =
@@ -119,7 +120,10 @@ public final class PieceFetcher {
         if (asked == 0) {
           pacing.accept(PieceLists.bytes(wanted));
         }
-        fetchFrom(source, missing(wanted));
+        if (!fetchFrom(source, missing(wanted))
+            && view.placement().holds(source.getName(), partition)) {
+          silent = source;
+        }
         if (++asked == holders) {
           missing(batch).stream().findFirst().ifPresent(follower::requireStillNeeded);
         }
@@ -127,12 +131,23 @@ public final class PieceFetcher {
     }
     List<PieceRef> missing = missing(batch);
     if (!missing.isEmpty()) {
-      throw new Unavailable(
-          "No running machine has a sound copy of " + PieceName.of(missing.getFirst()) + ".");
+      throw silent == null ? lost(missing.getFirst()) : unanswered(silent, missing.getFirst());
     }
   }
 
-  private void fetchFrom(BankMachine source, List<PieceRef> pieces) {
+  static Unavailable lost(PieceRef file) {
+    return new Unavailable("No running machine has a sound copy of " + PieceName.of(file) + ".");
+  }
+
+  /** A holder that is down, or refuses calls after its start, may well have the file. */
+  static Unavailable unanswered(BankMachine holder, PieceRef file) {
+    return new Unavailable(
+        "%s doesn't answer, and no other machine has sent %s."
+            .formatted(holder.getName(), PieceName.of(file)));
+  }
+
+  /** Says whether it answered. */
+  private boolean fetchFrom(BankMachine source, List<PieceRef> pieces) {
     List<PieceFile> files;
     try {
       files =
@@ -144,7 +159,7 @@ public final class PieceFetcher {
                   BankCalls.TRANSFER_TIMEOUT)
               .getFilesList();
     } catch (Unavailable _) {
-      return; // No miss: it is asked as soon as it is back.
+      return false; // No miss: it is asked as soon as it is back.
     }
     try {
       if (!files.isEmpty()) {
@@ -155,5 +170,6 @@ public final class PieceFetcher {
     }
     files.forEach(file -> misses.forget(file.getRef()));
     missing(pieces).forEach(piece -> misses.note(source.getName(), piece));
+    return true;
   }
 }

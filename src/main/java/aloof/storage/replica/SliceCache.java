@@ -21,12 +21,14 @@ import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -138,8 +140,7 @@ public final class SliceCache {
     for (PieceRef bundle : view.bundles(partition, position)) {
       Entry entry = entries.get(new Key(PieceName.of(bundle), partition));
       if (entry == null) {
-        throw new Unavailable(
-            "No running machine has a sound copy of " + PieceName.of(bundle) + ".");
+        throw PieceFetcher.lost(bundle);
       }
       slices.add(
           new ListedPiece(
@@ -165,11 +166,20 @@ public final class SliceCache {
   }
 
   /** Fetches what is {@link #missing}, as far as any machine has it. */
-  void ensure(CatalogView view, List<Integer> partitions, long position) {
+  void ensure(String self, CatalogView view, List<Integer> partitions, long position) {
     if (!missing(view, partitions, position).isEmpty()) {
       // In turn, since the checks of many loads want the same slices.
-      fetches.take(() -> fetch(view, partitions, position));
+      fetches.take(() -> fetch(self, view, partitions, position));
     }
+  }
+
+  /**
+   * After a restart of all, every machine refuses this call until the bank has its link, and takes
+   * seconds over each refusal. So a node asks the others only once it would itself answer.
+   */
+  private void requireAnswer(BankMachine self) {
+    var nothing = SliceQuery.getDefaultInstance();
+    var _ = peers.call(self.getAddress(), BankCalls.SLICES, nothing, BankCalls.TRANSFER_TIMEOUT);
   }
 
   /**
@@ -177,8 +187,11 @@ public final class SliceCache {
    * waited for only once all holders have been asked, since a run may be waiting. What is left is
    * asked of each machine once, since going down each bundle's own order costs a bank's square.
    */
-  private boolean fetch(CatalogView view, List<Integer> partitions, long position) {
+  private boolean fetch(String self, CatalogView view, List<Integer> partitions, long position) {
     Supplier<List<PieceRef>> missing = () -> missing(view, partitions, position);
+    if (!missing.get().isEmpty()) {
+      view.placement().machine(self).ifPresent(this::requireAnswer);
+    }
     Map<Integer, List<BankMachine>> sources = new HashMap<>();
     List<CompletableFuture<Boolean>> asked = new ArrayList<>();
     for (int rank = 0; rank < view.placement().copies(); rank++) {
@@ -208,10 +221,18 @@ public final class SliceCache {
       return true;
     }
     follower.requireStillNeeded(rest.getFirst());
-    for (BankMachine machine : view.head().getLayout().getMachinesList()) {
-      asked.add(ask(machine.getAddress(), partitions, rest));
+    Map<BankMachine, CompletableFuture<Boolean>> all =
+        Maps.toMap(
+            view.head().getLayout().getMachinesList(),
+            machine -> ask(machine.getAddress(), partitions, rest));
+    for (PieceRef bundle : awaitAnswers(new ArrayList<>(all.values()), missing)) {
+      for (BankMachine holder : view.placement().holders(bundle.getPartition())) {
+        if (!Objects.requireNonNull(all.get(holder)).resultNow()) {
+          throw PieceFetcher.unanswered(holder, bundle);
+        }
+      }
     }
-    return awaitAnswers(asked, missing).isEmpty();
+    return true;
   }
 
   /** Returns what is still missing. */

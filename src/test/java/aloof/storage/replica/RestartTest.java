@@ -92,6 +92,45 @@ class RestartTest {
   }
 
   @Test
+  void aBankThatStillRefusesCallsIsNotSearchedAndThenAnswersAtOnce() {
+    SimBank bank = bank(true);
+    long position = bank.pin();
+    bank.served.refusing.addAll(bank.disks.keySet());
+    bank.steps.calls.clear();
+    bank.restartFromHere().run();
+    bank.sim.runFor(Duration.ofSeconds(20));
+    String reader = bank.name(4);
+    Unavailable failure = assertThrows(Unavailable.class, () -> bank.read(reader, position));
+    assertEquals(reader + " has restarted.", failure.getMessage());
+    // At most three chores of a node want slices, each once a second and with two more tries.
+    assertTrue(searches(bank) <= SIZE * 20 * 9, searches(bank) + " calls");
+
+    bank.served.refusing.clear();
+    long start = bank.sim.nanos();
+    bank.assertReads(bank.rows(0, ROWS * LOADS, 1), reader, position);
+    assertTrue(bank.sim.nanos() - start < Duration.ofSeconds(1).toNanos());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdersThatRefuseAreNotSaidToLackTheirFiles(boolean bundling) {
+    SimBank bank = bank(bundling);
+    long position = bank.pin();
+    String reader = bank.name(4);
+    bank.disks.keySet().stream()
+        .filter(node -> !node.equals(reader))
+        .forEach(bank.served.refusing::add);
+    bank.served.clear();
+    Unavailable failure = assertThrows(Unavailable.class, () -> bank.read(reader, position));
+    assertTrue(failure.getMessage().contains("doesn't answer"), failure.getMessage());
+    // Each of the read's three tries asks a machine at most as each holder, and then once more.
+    for (String node : bank.served.refusing) {
+      assertTrue(bank.served.of(node).calls.count(BankCalls.SLICES) <= 3 * 4, node);
+    }
+    assertFalse(bank.bank().hasLostRecords(position));
+  }
+
+  @Test
   void lostBundlesAreStillNamedAndFoundOnAnyMachine() {
     SimBank bank = bank(true);
     long position = bank.pin();
@@ -126,6 +165,7 @@ class RestartTest {
     bank.steps.calls.clear();
     bank.restartFromHere().run();
     assertEquals(8000, bank.read(bank.name(0), position).size());
-    assertEquals(2, bank.steps.calls.count(BankCalls.SLICES));
+    // The first asks for nothing.
+    assertEquals(3, bank.steps.calls.count(BankCalls.SLICES));
   }
 }

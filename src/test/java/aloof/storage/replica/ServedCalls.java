@@ -1,13 +1,17 @@
 package aloof.storage.replica;
 
+import aloof.model.Unavailable;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
+import aloof.storage.catalog.BankCalls;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.Message;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Counts what each machine serves. A call that is being answered stands for a thread. */
@@ -18,6 +22,9 @@ final class ServedCalls {
     int mostAtOnce;
     private int atOnce;
   }
+
+  /** These machines refuse calls for files, as a restarted bank's do until it has its link. */
+  final Set<String> refusing = new HashSet<>();
 
   private final Map<String, Tally> tallies = new HashMap<>();
 
@@ -39,6 +46,10 @@ final class ServedCalls {
             (caller, request) -> {
               Tally tally = of(machine);
               tally.calls.add(method);
+              if (refusing.contains(machine)
+                  && Set.of(BankCalls.SLICES, BankCalls.FETCH).contains(method)) {
+                throw new Unavailable(machine + " has restarted.");
+              }
               tally.mostAtOnce = Math.max(tally.mostAtOnce, ++tally.atOnce);
               try {
                 R reply = handler.apply(caller, request);
