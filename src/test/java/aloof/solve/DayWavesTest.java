@@ -119,7 +119,8 @@ class DayWavesTest {
         };
     var released = new AtomicBoolean();
     var early = new AtomicBoolean();
-    consortium.charged = (_, _) -> released.set(true);
+    consortium.listener =
+        (_, reply) -> released.compareAndSet(false, reply.getAdvance().hasReport());
     consortium.watcher =
         (_, request) -> early.compareAndSet(false, Spread.isExact(request) && !released.get());
     var hurried = consortium.run(day());

@@ -10,6 +10,7 @@ import aloof.solve.protocol.Candidates;
 import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Level;
 import aloof.solve.protocol.Rung;
+import aloof.solve.shard.HomeBounds;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Doubles;
 import java.util.Comparator;
@@ -225,10 +226,15 @@ final class Chooser {
         : GROWTH * left;
   }
 
-  /** The most that it readies. A bank may have twice its share of the shared list's, or all. */
+  /**
+   * The most that it readies. A bank may have twice its share of the shared list's, or all. A large
+   * bank's bounds are so tight that a full list's waves pass it by until their last, and all would
+   * wait while it climbed far under them. So it begins as a smaller one.
+   */
   private long width(Wave wave) {
     int left = contenders.left.size();
-    double share = (lasting ? wave.getWidth() : top) * wave.getListableShare();
+    double asSmaller = Math.min(1, (double) HomeBounds.NEAR_SECTIONS / view.shards().count());
+    double share = (lasting ? asSmaller * wave.getWidth() : top) * wave.getListableShare();
     double shared = Math.min(wave.getWidth(), Math.max(2 * share + 4, (double) GROWTH * left));
     double own =
         wave.getRound() == 0
