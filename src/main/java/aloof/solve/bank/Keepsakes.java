@@ -279,18 +279,18 @@ final class Keepsakes {
     queries.clear();
     claims.clear();
     int now = published.size();
+    int window = Candidates.window(view.schema().size());
     // A wave without candidates comes before every end at a limit.
-    if (citing.isEmpty()
-        || now == flushed
-        || now - cited > Math.min(cited, Candidates.window(view.schema().size()) / 4)) {
+    if (citing.isEmpty() || now == flushed || now > Math.max(window / 2, cited + window / 4)) {
       cite();
     }
     flushed = now;
   }
 
   /**
-   * A record has just enough candidates around it when it is settled, and too few once those are
-   * rounded or some have expired. So it waits for more to cite, at most until the run's end.
+   * A record has just enough candidates around it when it is settled, and far too few if one
+   * verdict did that. So it waits for more to cite: until the run's end, unless the window may drop
+   * some.
    */
   void cite() {
     cited = published.size();
