@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rungs of the bound ladder that need only one index. Every record waits on exactly one rung
@@ -193,9 +194,19 @@ public final class Climber {
     return best;
   }
 
+  /**
+   * For a record that has left the top: bounds on its nearest k + 1 squares, of which one may be
+   * its own. Null unless its last probe was made here, and no seat can lie among its finds.
+   */
+  public double @Nullable [] takeNearest(int ref) {
+    return probes.takeNearest(ref);
+  }
+
   /** The heap that its waiting items and their covers take. */
   public long bytes() {
-    return everyRung().mapToLong(rung -> rung.waiting.bytes()).sum() + covers.bytes();
+    return everyRung().mapToLong(rung -> rung.waiting.bytes()).sum()
+        + covers.bytes()
+        + probes.keptBytes();
   }
 
   /** About the most that a climb holds besides: a probe's batch, and its items on two rungs. */

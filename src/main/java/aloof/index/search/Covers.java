@@ -161,7 +161,7 @@ public final class Covers {
     return place < 0 ? null : seats.get(place);
   }
 
-  private synchronized int[] hosts(int[] near) {
+  synchronized int[] hosts(int[] near) {
     return seats.isEmpty()
         ? new int[0]
         : Arrays.stream(near).filter(places::containsKey).limit(HOSTS).toArray();

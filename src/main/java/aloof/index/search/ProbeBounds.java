@@ -1,12 +1,18 @@
 package aloof.index.search;
 
+import aloof.model.Squares;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds on scores from probes of the whole index. */
 final class ProbeBounds {
+  /** Past this, the next rung probes again. */
+  private static final long MOST_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   private final Index index;
   private final int k;
@@ -14,6 +20,12 @@ final class ProbeBounds {
   private final Prober prober;
 
   private final Covers covers;
+
+  /** By reference: the squares from the last probes that left a record open. */
+  private final Map<Integer, double[]> kept = new ConcurrentHashMap<>();
+
+  /** The covers' changes before those probes. A later seat may lie among their finds. */
+  private long changes;
 
   ProbeBounds(Selection selection, int k, Covers covers, Scheduler scheduler) {
     this.covers = covers;
@@ -33,6 +45,7 @@ final class ProbeBounds {
     List<Integer> refs =
         Arrays.stream(items).mapToObj(item -> index.ref(Ranked.number(item))).toList();
     refs.forEach(index.pieces::expect);
+    forgetStale();
     double[] radii = new double[items.length];
     Arrays.fill(radii, Double.POSITIVE_INFINITY);
     double[] bounds = new double[items.length];
@@ -52,8 +65,33 @@ final class ProbeBounds {
           boolean nearMiss = last && bound >= floor && bound < floor * Search.LOOSENESS;
           Witnesses near = nearMiss ? found.measured(index, index.point(refs.get(q))) : found;
           bounds[q] = near.score(k);
+          if (last
+              && bounds[q] >= floor
+              && keptBytes() < MOST_KEPT_BYTES
+              && covers.hosts(near.refs()).length == 0) {
+            double[] squares = Search.Neighbor.squares(near.neighbors());
+            kept.put(refs.get(q), Squares.within(squares, Double.POSITIVE_INFINITY, k + 1));
+          }
         });
     return bounds;
+  }
+
+  private void forgetStale() {
+    long now = covers.changes();
+    if (now != changes) {
+      kept.clear();
+      changes = now;
+    }
+  }
+
+  /** See {@link Climber#takeNearest}. */
+  double @Nullable [] takeNearest(int ref) {
+    forgetStale();
+    return kept.remove(ref);
+  }
+
+  long keptBytes() {
+    return kept.size() * (Double.BYTES * (k + 1L) + 72);
   }
 
   long bytes(long items, int cells) {

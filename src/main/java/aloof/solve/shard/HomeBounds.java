@@ -175,7 +175,7 @@ public final class HomeBounds {
     for (int beam = Math.min(order.getBeam(), wide ? WIDE_BEAM : TURN_BEAM);
         handed.size() < enough; ) {
       int before = handed.size();
-      take(floor, beam);
+      take(floor, beam, isProbedByClimb(order));
       for (int step = 0; step < REACHES.length; step++) {
         // Four times the sections let half as many through, as in the rest of the funnel.
         int most =
@@ -218,7 +218,14 @@ public final class HomeBounds {
         .toList();
   }
 
-  private void take(double floor, int beam) {
+  /** Whether a climb's last probe is as good as the first rung's, which covers the own section. */
+  private boolean isProbedByClimb(ShardLift order) {
+    return order.getNearCount() > 0
+        && order.getNear(0).getHoldersCount() == 1
+        && order.getCells() <= Climber.probeCells(1, k);
+  }
+
+  private void take(double floor, int beam, boolean probed) {
     int taken = 0;
     // A climb leaves some covered records for the next, which would cost the bank a call.
     for (int climbs = 0; climbs < 2 && 2 * taken < beam; climbs++) {
@@ -229,7 +236,15 @@ public final class HomeBounds {
       for (long item : items) {
         int[] refs = listable.refs(Ranked.number(item));
         List<Integer> open = firstOfEquals(refs, top, index, listable);
-        open.forEach(ref -> waiting.add(new Rising(ref, Ranked.bound(item))));
+        for (int ref : open) {
+          Rising one = new Rising(ref, Ranked.bound(item));
+          double[] nearest = climber.takeNearest(ref);
+          if (probed && nearest != null) {
+            learn(one, nearest);
+            one.step++;
+          }
+          waiting.add(one);
+        }
         settledById += refs.length - open.size();
       }
       taken += climber.rest() < floor ? beam : items.length;
@@ -304,15 +319,19 @@ public final class HomeBounds {
               Codec.search(queries, kind).build(), order.getNearList().subList(0, to), from);
       List<double[]> found = Codec.lists(reply.getDistances(), records.size(), false);
       for (int r = 0; r < records.size(); r++) {
-        Rising one = records.get(r);
-        one.nearest = Squares.merge(one.nearest, found.get(r), k + 1);
-        double[] others = Squares.withoutSelf(one.nearest);
-        one.lower(Score.of(others, k), Rung.BANK);
-        one.lower(Score.of(Squares.merge(others, proofs.cited(one.ref), k), k), Rung.PROOF);
+        learn(records.get(r), found.get(r));
       }
       reply.getAdoptionsList().forEach(seat -> adopt(records.get(seat.getQuery()), seat));
     }
     records.forEach(one -> one.step++);
+  }
+
+  /** Takes the squares of records that are in none of its sections so far. */
+  private void learn(Rising one, double[] found) {
+    one.nearest = Squares.merge(one.nearest, found, k + 1);
+    double[] others = Squares.withoutSelf(one.nearest);
+    one.lower(Score.of(others, k), Rung.BANK);
+    one.lower(Score.of(Squares.merge(others, proofs.cited(one.ref), k), k), Rung.PROOF);
   }
 
   private void adopt(Rising one, Adoption offer) {

@@ -10,6 +10,7 @@ import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
+import aloof.proto.Section;
 import aloof.proto.ShardLift;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
@@ -17,6 +18,7 @@ import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
 import aloof.solve.proof.ProofStore;
 import aloof.solve.proof.ShardProofs;
+import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.ThreadScheduler;
 import java.lang.reflect.Proxy;
@@ -108,6 +110,26 @@ class ShardRunTest {
     var lift = ShardRequest.newBuilder().setLift(ShardLift.newBuilder().setBeam(beam)).build();
     int handed = shard.lift(lift, (_, _, _) -> fail()).getLifted().getHanded();
     assertTrue(beam <= handed && handed < beam + 5000, handed + " were handed over.");
+  }
+
+  /** With 500 evenly spaced records, a record's 51 nearest lie within 25 to 50 of it. */
+  @Test
+  void aRecordThatItsClimbHasProbedForIsNotProbedAgainOnItsOwnNode() {
+    double[] values = IntStream.range(0, 500).asDoubleStream().toArray();
+    ShardRun shard =
+        shard(MemoryRows.of("all", 1, LongStream.range(0, values.length).toArray(), values));
+    var own = Section.newBuilder().addHolders(Section.Holder.newBuilder().addPartitions(0));
+    var order = ShardLift.newBuilder().setBeam(8).setCells(24).addNear(own);
+    ShardReply reply =
+        shard.lift(ShardRequest.newBuilder().setLift(order).build(), (_, _, _) -> fail());
+    List<Bounded> handed = Bounded.from(reply.getItems());
+    assertTrue(handed.size() >= 4);
+    for (int r = 0; r < handed.size(); r++) {
+      double value = handed.get(r).point()[0];
+      double least = Math.max(25, 50 - Math.min(value, 499 - value));
+      double radius = Math.sqrt(reply.getLifted().getSquares(r));
+      assertTrue(least <= radius && radius < least + 5, radius + " around " + value);
+    }
   }
 
   @Test
