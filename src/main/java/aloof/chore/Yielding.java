@@ -1,16 +1,13 @@
 package aloof.chore;
 
+import aloof.task.ForwardingScheduler;
 import aloof.task.Scheduler;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** Computes on so many cores, and gives up between two tasks once it is in the way. */
 public record Yielding(Scheduler scheduler, int cores, BooleanSupplier inTheWay)
-    implements Scheduler {
+    implements ForwardingScheduler {
   public void check() {
     if (inTheWay.getAsBoolean()) {
       throw new GaveWay();
@@ -29,40 +26,5 @@ public record Yielding(Scheduler scheduler, int cores, BooleanSupplier inTheWay)
         task.accept(i);
       }
     }
-  }
-
-  @Override
-  public long nanos() {
-    return scheduler.nanos();
-  }
-
-  @Override
-  public long cpuNanos() {
-    return scheduler.cpuNanos();
-  }
-
-  @Override
-  public Instant now() {
-    return scheduler.now();
-  }
-
-  @Override
-  public long randomLong() {
-    return scheduler.randomLong();
-  }
-
-  @Override
-  public <T> CompletableFuture<T> fork(String name, Callable<T> task) {
-    return scheduler.fork(name, task);
-  }
-
-  @Override
-  public void start(String name, Runnable task) {
-    scheduler.start(name, task);
-  }
-
-  @Override
-  public boolean await(CompletableFuture<?> future, Duration timeout) {
-    return scheduler.await(future, timeout);
   }
 }

@@ -76,7 +76,6 @@ final class InboundLink implements Consumer<FromBank> {
       scheduler.start(
           "record the revocations of " + bank,
           () -> answer(message, () -> recordRevocations(message)));
-
     } else if (message.hasRequest()) {
       scheduler.start(
           "answer " + bank,
@@ -101,7 +100,6 @@ final class InboundLink implements Consumer<FromBank> {
   }
 
   private void admit(FromBank message) {
-
     Seating seating = coordinator.seating();
     if (seating.getVersion() > 0) {
       // The leader may be at an address that the bank has not heard of.
@@ -151,8 +149,7 @@ final class InboundLink implements Consumer<FromBank> {
     BankSession.Session session = new BankSession.Session(link, hello, line.meter, leader.lead);
     judged = session;
     // A restored ledger doubts the banks only from its next leader's first write. A welcome that
-    // was read
-    // before then would have the bank honor tokens whose revocation both have lost.
+    // was read before then would have the bank honor tokens whose revocation both have lost.
     if (!leader.lead.holds()) {
       link.close();
       return;

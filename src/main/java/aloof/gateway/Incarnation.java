@@ -21,12 +21,11 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -210,21 +209,10 @@ public final class Incarnation implements StateMachine {
    * @param restoring whether a restore has begun to store its pieces
    */
   public Endpoint guard(Endpoint open, BooleanSupplier restoring) {
-    return new Endpoint() {
-      @Override
-      public <Q extends Message, R extends Message> void serve(
-          Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
-        open.serve(
-            method,
-            (caller, request) -> {
-              check(() -> isExempt(caller, method, restoring));
-              R reply = handler.apply(caller, request);
-              // A member that lagged has now applied all that its answer rests on.
-              check(() -> isExempt(caller, method, restoring));
-              return reply;
-            });
-      }
-    };
+    BiConsumer<Caller, Method<?, ?>> check =
+        (caller, method) -> check(() -> isExempt(caller, method, restoring));
+    // By its reply, a member that lagged has applied all that the answer rests on.
+    return open.checking(check, check);
   }
 
   private void check(BooleanSupplier exempt) {

@@ -16,9 +16,7 @@ import aloof.proto.NodeReport;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.raft.ReplicatedLog;
-import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
-import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.solve.local.PassingSolver;
 import aloof.solve.local.Rehearsal;
@@ -60,11 +58,9 @@ import aloof.storage.replica.Undoer;
 import aloof.task.Scheduler;
 import aloof.timeline.MachinePoll;
 import aloof.timeline.Recorder;
-import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -292,18 +288,7 @@ public final class BankNode {
   }
 
   private Endpoint whileInPlace(Endpoint open) {
-    return new Endpoint() {
-      @Override
-      public <Q extends Message, R extends Message> void serve(
-          Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
-        open.serve(
-            method,
-            (caller, request) -> {
-              requireInPlace();
-              return handler.apply(caller, request);
-            });
-      }
-    };
+    return open.checking((_, _) -> requireInPlace());
   }
 
   /** Why this process may not serve at its address, if it may not. */

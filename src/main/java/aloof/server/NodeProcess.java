@@ -15,7 +15,6 @@ import aloof.proto.Crossing;
 import aloof.proto.HttpsConfig;
 import aloof.proto.ProcessConfig;
 import aloof.raft.ratis.BackupService;
-import aloof.rpc.Caller;
 import aloof.rpc.Dialer;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
@@ -45,7 +44,6 @@ import aloof.web.signin.TokenIssuer;
 import aloof.web.state.WebState;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.protobuf.Message;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -57,7 +55,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -212,27 +209,19 @@ public final class NodeProcess {
    */
   private Endpoint behind(
       CompletableFuture<TokenGate> gate, Incarnation incarnation, Endpoint open) {
-    return new Endpoint() {
-      @Override
-      public <Q extends Message, R extends Message> void serve(
-          Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
-        open.serve(
-            method,
-            (caller, request) -> {
-              if (caller.isGivenOut()) {
-                BooleanSupplier restores =
-                    () -> caller.role() == Role.BACKUP && (isEmpty() || RESTORING.contains(method));
-                if (!restores.getAsBoolean()) {
-                  incarnation.requireOpen();
-                }
-                gate.join()
-                    .admitKey(
-                        () -> restores.getAsBoolean() && (!isEmpty() || incarnation.wasAnswered()));
-              }
-              return handler.apply(caller, request);
-            });
-      }
-    };
+    return open.checking(
+        (caller, method) -> {
+          if (caller.isGivenOut()) {
+            BooleanSupplier restores =
+                () -> caller.role() == Role.BACKUP && (isEmpty() || RESTORING.contains(method));
+            if (!restores.getAsBoolean()) {
+              incarnation.requireOpen();
+            }
+            gate.join()
+                .admitKey(
+                    () -> restores.getAsBoolean() && (!isEmpty() || incarnation.wasAnswered()));
+          }
+        });
   }
 
   private boolean isEmpty() {

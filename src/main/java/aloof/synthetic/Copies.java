@@ -2,7 +2,6 @@ package aloof.synthetic;
 
 import static aloof.synthetic.Generator.FEATURES;
 
-import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -87,11 +86,6 @@ final class Copies implements SmallGroups {
 
   @Override
   public String summary() {
-    return String.format(
-        Locale.ROOT,
-        "%,d groups of equal records; %,d records tie, behind %,d others",
-        groups,
-        tied,
-        leaders);
+    return SmallGroups.ofTies(groups, tied, leaders);
   }
 }

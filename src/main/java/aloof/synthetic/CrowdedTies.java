@@ -3,7 +3,6 @@ package aloof.synthetic;
 import static aloof.synthetic.Generator.FEATURES;
 
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -82,11 +81,7 @@ final class CrowdedTies implements SmallGroups {
   @Override
   public String summary() {
     int leading = Math.min(groups, LEADING_GROUPS);
-    return String.format(
-        Locale.ROOT,
-        "%,d groups of equal records; %,d records tie, behind %,d others",
-        groups,
-        (groups - leading) * SINGLES_A_GROUP,
-        leading * SINGLES_A_GROUP);
+    return SmallGroups.ofTies(
+        groups, (groups - leading) * SINGLES_A_GROUP, leading * SINGLES_A_GROUP);
   }
 }

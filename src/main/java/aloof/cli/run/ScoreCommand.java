@@ -1,10 +1,9 @@
 package aloof.cli.run;
 
 import aloof.cli.common.ClusterOption;
+import aloof.cli.common.IdOption;
 import aloof.cli.common.Span;
 import aloof.cli.common.Text;
-import aloof.cli.common.VerbatimWord;
-import aloof.gateway.ScoreClient;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.model.Limits;
@@ -13,7 +12,6 @@ import aloof.proto.RunRecord;
 import aloof.server.setup.ClusterFolder;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,28 +25,9 @@ import picocli.CommandLine.Option;
 final class ScoreCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--bank", required = true, paramLabel = "NAME", description = "Your bank.")
-  String bank = "";
+  @Mixin ScoreOptions asked = new ScoreOptions();
 
-  @Option(
-      names = "--id",
-      parameterConsumer = VerbatimWord.class,
-      required = true,
-      paramLabel = "ID",
-      description = "The record's id.")
-  String id = "";
-
-  @Option(
-      names = "--snapshot",
-      paramLabel = "V",
-      description = "Default: one with the newest records.")
-  @Nullable Long snapshot;
-
-  @Option(
-      names = "--neighbors",
-      paramLabel = "K",
-      description = "How many nearest neighbors make a score. Default: 50.")
-  int neighbors = Limits.USUAL_NEIGHBORS;
+  @Mixin IdOption id = new IdOption();
 
   @Option(
       names = "--neighbors-before",
@@ -72,22 +51,23 @@ final class ScoreCommand implements Callable<Integer> {
   }
 
   private int score() {
-    Limits.checkQuestion(1, neighbors);
+    Limits.checkQuestion(1, asked.neighbors);
     try (ClusterFolder folder = cluster.open()) {
       // A mistyped id should cost no snapshot and no run.
       String found =
           folder
-              .client(bank)
-              .records(snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot))
-              .find(id)
-              .orElseThrow(() -> new Refusal(bank + " holds no record with that id."))
+              .client(asked.bank)
+              .records(asked.snapshot())
+              .find(id.text())
+              .orElseThrow(() -> new Refusal(asked.bank + " holds no record with that id."))
               .id();
       RunRecord run =
-          new ScoreClient(folder.bank(bank), folder.followGateways(bank), folder.scheduler())
+          asked
+              .client(folder)
               .scores(
                   List.of(found),
-                  snapshot == null ? 0 : snapshot,
-                  neighbors,
+                  asked.snapshot().orElse(0),
+                  asked.neighbors,
                   neighborsBefore,
                   deadline);
       if (run.getStatus() != RunRecord.Status.SCORED) {

@@ -22,10 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,8 +37,7 @@ final class ScoresCommand implements Callable<Integer> {
 
   @Mixin ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--bank", required = true, paramLabel = "NAME", description = "Your bank.")
-  String bank = "";
+  @Mixin ScoreOptions asked = new ScoreOptions();
 
   @Option(
       names = "--ids",
@@ -57,18 +54,6 @@ final class ScoresCommand implements Callable<Integer> {
   Path out = Path.of("");
 
   @Option(
-      names = "--snapshot",
-      paramLabel = "V",
-      description = "Default: one with the newest records.")
-  @Nullable Long snapshot;
-
-  @Option(
-      names = "--neighbors",
-      paramLabel = "K",
-      description = "How many nearest neighbors make a score. Default: 50.")
-  int neighbors = Limits.USUAL_NEIGHBORS;
-
-  @Option(
       names = "--deadline",
       paramLabel = "TIME",
       converter = Span.class,
@@ -79,20 +64,17 @@ final class ScoresCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Limits.checkQuestion(1, neighbors);
+    Limits.checkQuestion(1, asked.neighbors);
     if (!Ascii.toLowerCase(out.toString()).endsWith(".parquet")
         || Files.isDirectory(out)
         || out.toAbsolutePath().normalize().equals(idFile.toAbsolutePath().normalize())) {
       throw new Refusal("--out takes a file whose name ends in .parquet, and not that of the ids.");
     }
     try (ClusterFolder folder = cluster.open()) {
-      Schema schema = folder.client(bank).schema();
-      List<String> ids = storedIds(folder.client(bank), schema);
+      Schema schema = folder.client(asked.bank).schema();
+      List<String> ids = storedIds(folder.client(asked.bank), schema);
       try (var file = new ScoresFile(out, schema.textIds())) {
-        return score(
-            new ScoreClient(folder.bank(bank), folder.followGateways(bank), folder.scheduler()),
-            ids,
-            file);
+        return score(asked.client(folder), ids, file);
       }
     }
   }
@@ -110,25 +92,22 @@ final class ScoresCommand implements Callable<Integer> {
             .map(schema::format)
             .toList();
     Set<String> unknown = new LinkedHashSet<>(ids);
-    client
-        .records(snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot))
-        .findAll(ids)
-        .forEach(found -> unknown.remove(found.id()));
+    client.records(asked.snapshot()).findAll(ids).forEach(found -> unknown.remove(found.id()));
     if (!unknown.isEmpty()) {
       throw new Refusal(
           Text.format(
               "%s holds no record for %,d of the %,d ids, such as %s. None was scored.",
-              bank, unknown.size(), ids.size(), Text.printable(unknown.iterator().next())));
+              asked.bank, unknown.size(), ids.size(), Text.printable(unknown.iterator().next())));
     }
     return ids;
   }
 
   private int score(ScoreClient client, List<String> ids, ScoresFile file) {
-    long version = snapshot == null ? 0 : snapshot;
+    long version = asked.snapshot().orElse(0);
     int done = 0;
     try {
       for (List<String> batch : Lists.partition(ids, Limits.MAX_SCORES)) {
-        RunRecord run = client.scores(batch, version, neighbors, deadline);
+        RunRecord run = client.scores(batch, version, asked.neighbors, deadline);
         if (run.getStatus() != RunRecord.Status.SCORED) {
           return RunPrinter.print(new RunResult(run, List.of(), false), false);
         }

@@ -2,8 +2,8 @@ package aloof.cli.store;
 
 import static java.util.Objects.requireNonNull;
 
+import aloof.cli.common.IdOption;
 import aloof.cli.common.Text;
-import aloof.cli.common.VerbatimWord;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.model.ValueTexts;
@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Reading a bank's own stored records, to reconcile them with their source. */
@@ -66,13 +67,7 @@ final class RecordCommands {
       name = "record",
       description = "Prints one of a bank's stored records, with its values as they were given.")
   static final class Fetch extends Reading {
-    @Option(
-        names = "--id",
-        parameterConsumer = VerbatimWord.class,
-        required = true,
-        paramLabel = "ID",
-        description = "The record's id.")
-    String id = "";
+    @Mixin IdOption id = new IdOption();
 
     @Override
     BankClient client(ClusterFolder folder) {
@@ -83,7 +78,7 @@ final class RecordCommands {
     void call(BankClient client) {
       StoredRecords.Found found =
           records(client)
-              .find(id)
+              .find(id.text())
               .orElseThrow(() -> new Refusal(bank + " holds no record with that id."));
       if (found.features().isEmpty() && found.empty().isEmpty()) {
         System.err.println("A loader's key gets no values. Use the site's own folder.");

@@ -1,8 +1,8 @@
 package aloof.cli.store;
 
 import aloof.cli.common.ClusterOption;
+import aloof.cli.common.IdOption;
 import aloof.cli.common.Text;
-import aloof.cli.common.VerbatimWord;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.TimeWindows;
@@ -121,20 +121,14 @@ final class SearchCommands {
 
   @Command(name = "neighbors", description = "Lists a record's nearest in its own bank.")
   static final class Neighbors extends Searching {
-    @Option(
-        names = "--id",
-        parameterConsumer = VerbatimWord.class,
-        required = true,
-        paramLabel = "ID",
-        description = "The record's id.")
-    String id = "";
+    @Mixin IdOption id = new IdOption();
 
     @Option(names = "--count", paramLabel = "N", description = "Up to 1,000. Default: 50.")
     int count = Limits.USUAL_NEIGHBORS;
 
     @Override
     SearchOrder order() {
-      return SearchOrder.newBuilder().setId(id).setLimit(count).build();
+      return SearchOrder.newBuilder().setId(id.text()).setLimit(count).build();
     }
 
     @Override

@@ -1,15 +1,12 @@
 package aloof.solve.protocol;
 
 import aloof.model.Unavailable;
+import aloof.task.ForwardingScheduler;
 import aloof.task.Scheduler;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** A scheduler whose computing stops when its run ends, so that no work outlives the run. */
-public class RunScheduler implements Scheduler {
+public class RunScheduler implements ForwardingScheduler {
   private final Scheduler inner;
   private volatile boolean ended;
 
@@ -39,38 +36,8 @@ public class RunScheduler implements Scheduler {
   }
 
   @Override
-  public long nanos() {
-    return inner.nanos();
-  }
-
-  @Override
-  public long cpuNanos() {
-    return inner.cpuNanos();
-  }
-
-  @Override
-  public Instant now() {
-    return inner.now();
-  }
-
-  @Override
-  public long randomLong() {
-    return inner.randomLong();
-  }
-
-  @Override
-  public <T> CompletableFuture<T> fork(String name, Callable<T> task) {
-    return inner.fork(name, task);
-  }
-
-  @Override
-  public void start(String name, Runnable task) {
-    inner.start(name, task);
-  }
-
-  @Override
-  public boolean await(CompletableFuture<?> future, Duration timeout) {
-    return inner.await(future, timeout);
+  public Scheduler scheduler() {
+    return inner;
   }
 
   @Override
