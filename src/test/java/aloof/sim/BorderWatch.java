@@ -1,6 +1,7 @@
 package aloof.sim;
 
 import aloof.gateway.privacy.LoggedBatches;
+import aloof.index.search.Ranking;
 import aloof.ledger.Ledger;
 import aloof.model.Entry;
 import aloof.model.RecordId;
@@ -8,6 +9,7 @@ import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.BankTally;
 import aloof.proto.Batch;
+import aloof.proto.Bins;
 import aloof.proto.FromBank;
 import aloof.proto.LedgerCommand;
 import aloof.proto.Points;
@@ -24,6 +26,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -39,8 +42,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Watches records leave their banks. Each must be in its bank's log first, within the cap over all
@@ -161,7 +164,7 @@ final class BorderWatch implements World.Tap {
     if (reply.hasIdentify()) {
       checkIds(site, question, reply.getIdentify().getIdsList());
     }
-    checkStandIns(bounds(reply.getAdvance().getReport()));
+    checkStandIns(reply.getAdvance().getReport());
     if (reply.hasBegin()) {
       run(question.getRun()).opened.add(site.name);
     }
@@ -170,23 +173,29 @@ final class BorderWatch implements World.Tap {
     }
   }
 
-  private static List<Double> bounds(WaveReport report) {
-    return Stream.concat(
-            Stream.of(report.getWithheld(), report.getDepth()),
-            Arrays.stream(Codec.places(report.getReady().getBinsList())).mapToObj(Histogram::bound))
-        .toList();
+  private static DoubleStream bounds(Bins bins) {
+    return Arrays.stream(Codec.places(bins.getBinsList())).mapToDouble(Histogram::bound);
   }
 
-  /** A number that only orders records could tell of their ids or values, so all must be alike. */
-  private void checkStandIns(List<Double> bounds) {
-    sim.check(
-        bounds.stream()
-                .filter(bound -> bound > 1e35 && bound < Double.POSITIVE_INFINITY)
-                .distinct()
-                .count()
-            <= 2,
-        "Bounds that are fingerprints: %s",
-        bounds);
+  /**
+   * A number that only orders records could tell of their ids or values, so all must be alike.
+   * Expected scores are shares of such a number, and the groups' bound is rounded, so those only
+   * may not exceed it.
+   */
+  private void checkStandIns(WaveReport report) {
+    double[] bounds =
+        DoubleStream.concat(
+                DoubleStream.of(report.getWithheld(), report.getDepth()), bounds(report.getReady()))
+            .filter(bound -> bound > 1e35 && Double.isFinite(bound))
+            .distinct()
+            .toArray();
+    boolean exceeded =
+        Streams.concat(
+                Arrays.stream(bounds),
+                bounds(report.getExpected()),
+                DoubleStream.of(report.getCrowding().getBound()))
+            .anyMatch(bound -> bound > (1 + 1e-12) * Ranking.NO_BOUND && Double.isFinite(bound));
+    sim.check(bounds.length <= 2 && !exceeded, "Bounds that are fingerprints: %s", report);
   }
 
   private void checkIds(Site site, Question question, List<ByteString> ids) {

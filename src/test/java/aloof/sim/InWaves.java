@@ -60,7 +60,37 @@ public final class InWaves {
               new Edit("solve/bank/Chooser.java", "wanted = width(wave)", "wanted = 1000"),
               new Edit("solve/bank/Chooser.java", "wave.getMost()", "1000"),
               new Edit("solve/bank/Gate.java", "FIRST_CREDIT = 20", "FIRST_CREDIT = 21")),
-          "overdraws its credit");
+          "overdraws its credit",
+          bug(
+              "a wave of groups beyond the credit",
+              new Edit("solve/bank/Chooser.java", "wanted = width(wave)", "wanted = 1000"),
+              new Edit("solve/bank/Chooser.java", "wave.getMost()", "1000"),
+              new Edit("solve/bank/Chooser.java", ".filter(standing::contains)", ""),
+              new Edit(
+                  "solve/bank/Gate.java",
+                  "prefix(drawn, this::isNew,",
+                  "prefix(drawn, one -> isNew(one) && !one.isTight(view.k()),")),
+          "overdraws its credit",
+          bug(
+              "a fingerprint among the expected scores",
+              new Edit(
+                  "solve/bank/Chooser.java",
+                  "Candidates.blurred(one.bound) * share",
+                  "one.bound < Ranking.NO_BOUND ? one.bound * share : Ranking.unbounded(one.point)")),
+          "fingerprints",
+          bug(
+              "a fingerprint as the groups' bound",
+              new Edit(
+                  "solve/bank/Centers.java",
+                  "reaches.isEmpty() ? 0",
+                  "!kept.isEmpty() ? aloof.index.search.Ranking.unbounded(kept.get(added - 1).point) : reaches.isEmpty() ? 0")),
+          "fingerprints");
+
+  /** A gateway has room for a few dozen open records. */
+  static final Variant FULL_GATEWAYS =
+      bug(
+          "full gateways",
+          new Edit("solve/bank/Machines.java", "return RunHeap.BYTES", "return 40_000"));
 
   /** It shows only if a hub is lost between a record's leaving and its first verdict. */
   static final Variant RENEWED_CREDIT =

@@ -120,6 +120,13 @@ class SimulationTest {
 
   @Test
   @Tag("long")
+  void thePromisesHoldWithFullGateways() throws IOException {
+    String report = report(InWaves.FULL_GATEWAYS, 24);
+    assertTrue(report.contains("24 of 24 seeds passed"), report);
+  }
+
+  @Test
+  @Tag("long")
   void bugsInWavesAreCaught() throws IOException {
     for (var bug : InWaves.BUGS.entrySet()) {
       assertTrue(

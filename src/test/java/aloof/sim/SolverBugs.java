@@ -58,6 +58,23 @@ final class SolverBugs {
                   "standings.full()"),
               new Edit("solve/bank/Certifier.java", "isOpen.getAsBoolean()", "false")),
           new Variant(
+              "waves: a certificate given for a list that lacks a scored record",
+              new Edit(
+                  "solve/consortium/Hub.java",
+                  "if (admitted.add(scored))",
+                  "if (admitted.add(scored) && admitted.size() != 2)"),
+              new Edit("solve/bank/Certifier.java", "listed.contains(entry) ||", "true ||")),
+          new Variant(
+              "waves: a group's member is its own witness beside its seat",
+              new Edit(
+                  "solve/shard/HomeBounds.java",
+                  "seat.bound(k, Squares.withoutSelf(one.nearest))",
+                  "seat.bound(k, one.nearest)"),
+              new Edit(
+                  "index/search/Covers.java",
+                  "Squares.withoutSelf(Search.Neighbor.squares(near.neighbors()))",
+                  "Search.Neighbor.squares(near.neighbors())")),
+          new Variant(
               "classic: a new hub's candidates are neighbors again",
               new Edit(
                   "solve/bank/SolvingSet.java",

@@ -19,7 +19,7 @@ class VariantTest {
         SolverBugs.ALL.stream(),
         PlantedBugs.STAGED.stream().map(PlantedBugs.Staged::bug),
         InWaves.BUGS.keySet().stream(),
-        Stream.of(SmallCells.VARIANT));
+        Stream.of(SmallCells.VARIANT, InWaves.FULL_GATEWAYS));
   }
 
   @ParameterizedTest

@@ -33,6 +33,7 @@ import aloof.solve.consortium.RunKeeper;
 import aloof.solve.consortium.RunKeeper.Precedent;
 import aloof.solve.consortium.ScoreSolver;
 import aloof.solve.proof.ProofStore;
+import aloof.solve.protocol.RunHeap;
 import aloof.solve.shard.NodeSolver;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
@@ -137,6 +138,12 @@ final class MemoryConsortium implements Banks {
 
   /** Of each machine. */
   volatile long memoryBytes = Long.MAX_VALUE;
+
+  /** What a run may count on at each gateway. */
+  volatile long heapBytes = RunHeap.BYTES;
+
+  /** What the gateways take for the price of a stand-in. */
+  volatile Duration standInTime = Duration.ZERO;
 
   /** May change each request to a node. */
   UnaryOperator<ShardRequest> meddler = request -> request;
@@ -300,6 +307,16 @@ final class MemoryConsortium implements Banks {
       @Override
       public long term() {
         return term + ownTerms.count(bank);
+      }
+
+      @Override
+      public long heapBytes() {
+        return heapBytes;
+      }
+
+      @Override
+      public Duration standInTime() {
+        return standInTime;
       }
 
       @Override

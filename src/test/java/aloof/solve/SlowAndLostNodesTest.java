@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,14 +30,14 @@ import org.junit.jupiter.api.Test;
 class SlowAndLostNodesTest {
   private static final int K = 5;
   private static final int TOP = 200;
-  private static final Duration A_STEP = ofMillis(60);
+  private static final int STEP_MILLIS = 60;
 
   private static final class Night {
     final Scheduler clock;
     final MemoryConsortium consortium;
     final List<Entry> expected;
     final List<ShardRequest> requests = new ArrayList<>();
-    int slowdown = 1;
+    double slowdown = 1;
 
     Night(Scheduler clock) {
       this.clock = clock;
@@ -51,7 +52,7 @@ class SlowAndLostNodesTest {
       return new RunScheduler(clock) {
         @Override
         public void parallel(int count, IntConsumer task) {
-          clock.sleep(A_STEP.multipliedBy(node == 3 ? slowdown : 1));
+          clock.sleep(ofMillis(Math.round(STEP_MILLIS * (node == 3 ? slowdown : 1))));
           super.parallel(count, task);
         }
       };
@@ -118,6 +119,23 @@ class SlowAndLostNodesTest {
                   request ->
                       request.getSearch().getKind().getOwn()
                           && request.getSearch().getKind().getNeighbors() == K));
+        });
+  }
+
+  @Test
+  void noHelpIsAskedForALagThatIsSmallOrHasCostLessThanTheHelp() {
+    night(
+        night -> {
+          night.slowdown = 1.55;
+          IntStream.range(0, 5).forEach(_ -> night.run());
+          assertFalse(night.saw(ShardRequest::hasPrepare));
+          night.slowdown = 2;
+          night.consortium.standInTime = ofSeconds(60);
+          IntStream.range(0, 2).forEach(_ -> night.run());
+          assertFalse(night.saw(ShardRequest::hasPrepare));
+          night.consortium.standInTime = ofMillis(STEP_MILLIS);
+          var _ = night.run();
+          assertTrue(night.saw(ShardRequest::hasPrepare));
         });
   }
 

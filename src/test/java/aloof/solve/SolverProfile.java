@@ -5,6 +5,7 @@ import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.solve.consortium.Outcome;
+import aloof.solve.protocol.RunHeap;
 import aloof.solve.protocol.RunScheduler;
 import aloof.synthetic.BankShares;
 import aloof.synthetic.Generator;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.Handler;
@@ -31,7 +33,8 @@ import java.util.stream.IntStream;
  * -Drandom=true a night deletes at random. With -Drounds=true it prints each round, with
  * -Dpasses='01|14' each of those banks' passes, and with -Dcpu=true the rungs' times are CPU times.
  * With -Douter=0.01 it holds only that share, the {@link Outskirts}. With -Dslow=2 the later nights
- * take twice their time on the machines of {@link SlowMotion}.
+ * take twice their time on the machines of {@link SlowMotion}. With -Dolder=7 a day's neighbors are
+ * that many days older, and -Dheap is a gateway's in bytes.
  */
 public final class SolverProfile {
   private static final Logger SOLVER_LOG = Logger.getLogger("aloof.solve");
@@ -77,6 +80,7 @@ public final class SolverProfile {
                     ? new CpuClock()
                     : new ThreadScheduler(Integer.getInteger("threads", 1)));
 
+    consortium.heapBytes = Long.getLong("heap", RunHeap.BYTES);
     consortium.cap = Long.getLong("cap", -1);
     String outer = System.getProperty("outer");
     Days days =
@@ -107,6 +111,10 @@ public final class SolverProfile {
               .setCold(List.of("ladder", "classic", "check").contains(step));
       if (step.endsWith("day")) {
         question.setWindow(days.newest()).setPerBank(Integer.getInteger("perBank", 0));
+        if (Integer.getInteger("older") != null) {
+          question.setNeighborsBefore(
+              days.newest().getSince() - TimeUnit.DAYS.toMillis(Integer.getInteger("older")));
+        }
       }
       last = question;
       time(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Entry;
+import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankRequest;
@@ -15,6 +16,7 @@ import aloof.solve.consortium.RunKeeper;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -118,18 +121,78 @@ class WaveOrdersTest {
   void aHubThatAsksForEveryRecordGetsOnlyTheCredit() {
     var consortium = consortium(2, 1);
     consortium.generate(new Generator(Workload.UNIFORM, 3, 4000, 2, false));
-    List<Integer> logged = new CopyOnWriteArrayList<>();
+    List<Integer> logged = logged(consortium);
     consortium.steerer =
         steering(wave -> wave.setWidth(4000).setMost(4000).setLevel(0).setGrouped(false));
+    consortium.run(Question.newBuilder().setTop(4).setNeighbors(5));
+    // Twenty for each of at least five places.
+    assertEquals(100, logged.getFirst());
+  }
+
+  /** Each record has a close twin, so each that leaves is a group's nominee. */
+  @Test
+  void groupsThatGoFirstGetOnlyTheCreditToo() {
+    var consortium = new MemoryConsortium(Schema.numbered(1, false), 1, 1, threads);
+    consortium.cap = Long.MAX_VALUE;
+    float[] values = new float[1200];
+    for (int row = 0; row < values.length; row++) {
+      values[row] = 64 * (row >> 1) + (row & 1);
+    }
+    long[] ids = LongStream.range(0, values.length).toArray();
+    consortium
+        .data
+        .getFirst()
+        .getFirst()
+        .add(new LiveRows(new MemoryRows("pairs", 1, ids, values, null), new BitSet()));
+    consortium.steerer =
+        steering(
+            wave ->
+                wave.setWidth(1200)
+                    .setMost(1200)
+                    .setLevel(0)
+                    .setGrouped(true)
+                    .setGroupFloor(0)
+                    .setLot(1));
+    List<Integer> logged = logged(consortium);
+    consortium.run(Question.newBuilder().setTop(4).setNeighbors(3));
+    assertEquals(100, logged.getFirst());
+  }
+
+  /** Collects the log's length at each batch. */
+  private static List<Integer> logged(MemoryConsortium consortium) {
+    List<Integer> logged = new CopyOnWriteArrayList<>();
     consortium.listener =
         (_, reply) -> {
           if (reply.getAdvance().hasBatch()) {
             logged.add(reply.getAdvance().getBatch().getTrail().getLength());
           }
         };
-    consortium.run(Question.newBuilder().setTop(4).setNeighbors(5));
-    // Twenty for each of at least five places.
-    assertEquals(100, logged.getFirst());
+    return logged;
+  }
+
+  /** Its place goes to a record of no bank's, so the cut-off and the bank's other entries hold. */
+  @Test
+  void noBankCertifiesAListThatLacksOneOfItsScoredRecords() {
+    var consortium = consortium(2, 1);
+    consortium.generate(new Generator(Workload.UNIFORM, 3, 400, 2, false));
+    AtomicInteger asked = new AtomicInteger();
+    consortium.steerer =
+        request -> {
+          BankRequest.Builder changed = request.toBuilder();
+          if (request.hasCertify() && asked.incrementAndGet() <= 2) {
+            changed.getCertifyBuilder().getListBuilder(0).setBank("nobody");
+          }
+          return changed.build();
+        };
+    List<String> refusing = new CopyOnWriteArrayList<>();
+    consortium.listener =
+        (_, reply) -> {
+          if (reply.hasCertify() && !reply.getCertify().hasCertificate()) {
+            refusing.add(reply.getBank());
+          }
+        };
+    List<Entry> list = consortium.run(Question.newBuilder().setTop(4).setNeighbors(5)).list();
+    assertEquals(List.of(list.getFirst().bank()), refusing);
   }
 
   private static UnaryOperator<BankRequest> steering(Consumer<Wave.Builder> change) {

@@ -71,7 +71,10 @@ final class BankWaves extends BankPart {
     centers = new Centers(view);
     inflow = new Inflow(ring, contenders, view.scheduler());
     published = new Published(view);
-    home = new HomeLadder(view, question, ring, inflow, contenders, centers, published);
+    keepsakes = new Keepsakes(view, question, ring, contenders, published);
+    home =
+        new HomeLadder(
+            view, question, ring, inflow, contenders, centers, published, keepsakes::makeRoom);
     forecast =
         new Forecast(
             question,
@@ -81,7 +84,6 @@ final class BankWaves extends BankPart {
             allowed);
     chooser = new Chooser(view, question, contenders, home, gate, forecast, shrinkage);
     proofs = new BankProofs(question, ring, view.scheduler());
-    keepsakes = new Keepsakes(view, question, ring, contenders, published);
     answerer = new Answerer(view, ring, this::publish);
   }
 
@@ -294,6 +296,7 @@ final class BankWaves extends BankPart {
         centers.add(one.point, one.bound, 0);
       }
     }
+
     centers.meet(contenders.open().toList());
     published.meet(contenders.open().filter(Contender::isReady).toList());
     keepsakes.settledAtHome(contenders.sweep());

@@ -86,6 +86,12 @@ final class Contender {
   /** How many {@link Centers} there were when it last met them. */
   long met;
 
+  // In a Burst: the version that it has met, how near another must be for it to wait, and whether
+  // it does.
+  int anchored;
+  double mesh;
+  boolean waits;
+
   Contender(Bounded record, double square, int step) {
     id = record.id();
     point = record.point();
@@ -98,6 +104,11 @@ final class Contender {
   /** One that has had no rung. */
   Contender(Bounded record) {
     this(record, Double.POSITIVE_INFINITY, HomeLadder.WHOLE_BANK);
+  }
+
+  /** About the heap that one takes, with two of its lists. */
+  static long bytes(int features, int k) {
+    return 160 + Double.BYTES * (features + 2L * k);
   }
 
   void lower(double value, Rung rung) {

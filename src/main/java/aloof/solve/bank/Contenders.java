@@ -2,12 +2,15 @@ package aloof.solve.bank;
 
 import aloof.model.Entry;
 import aloof.model.RecordId;
+import aloof.proto.Invariant;
 import aloof.proto.RungCount;
 import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.IdTable;
 import aloof.solve.protocol.Rung;
 import aloof.solve.protocol.Tallies;
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +29,21 @@ import org.jspecify.annotations.Nullable;
  * has left. For one thread at a time.
  */
 final class Contenders {
+  /** Those that haven't left take at most one part of the heap in so many. Limits hold the rest. */
+  private static final int HEAP_PARTS = 3;
+
+  /** It is full with this share of its room left, since a lift for fewer costs nearly as much. */
+  private static final int SLACK = 8;
+
   private final BankView view;
+  private final long most;
 
   /** A shard that starts again hands the same records over once more. */
   private final IdTable ids = new IdTable();
 
   private final List<@Nullable Contender> byNumber = new ArrayList<>();
   private final List<Contender> open = new ArrayList<>();
+  private final Shelf shelf = new Shelf();
   private final Multiset<Rung> settled = EnumMultiset.create(Rung.class);
 
   /** Those that came by their ids, and that their shards count until they hand them over. */
@@ -42,6 +54,52 @@ final class Contenders {
 
   Contenders(BankView view) {
     this.view = view;
+    most =
+        Math.max(
+            1,
+            view.machines().heapBytes()
+                / HEAP_PARTS
+                / Contender.bytes(view.schema().size(), view.k()));
+  }
+
+  /** How many more may arrive. */
+  long room() {
+    return Math.max(0, most - open.stream().filter(one -> !one.hasLeft()).count());
+  }
+
+  boolean isFull() {
+    return room() <= most / SLACK;
+  }
+
+  /**
+   * Puts the lowest of those under a bound on the {@link Shelf}, up to half of its room. It spares
+   * the first of the {@code wanted}, whose rungs would be lost.
+   */
+  void shelve(double bound, List<Contender> wanted) {
+    Set<Contender> spared = wanted.stream().limit(most / 4).collect(Collectors.toSet());
+    List<Contender> under =
+        best(one -> !one.hasLeft() && one.bound < bound && !spared.contains(one), Long.MAX_VALUE);
+    Set<Contender> low =
+        new HashSet<>(
+            under.subList((int) Math.max(0, under.size() - Math.ceilDiv(most, 2)), under.size()));
+    for (Contender one : low) {
+      int number = ids.find(one.id.bytes());
+      shelf.put(number, one);
+      byNumber.set(number, null);
+    }
+    open.removeIf(low::contains);
+  }
+
+  /** The highest bound on the shelf, or -1. */
+  double shelved() {
+    return shelf.rest();
+  }
+
+  /** Fetches the highest so many again, as far as they reach the floor and there is room. */
+  void unshelve(double floor, long count) {
+    List<Integer> due = shelf.highest(floor, Math.min(count, room()));
+    view.fetch(Lists.transform(due, ids::get)).forEach(this::summon);
+    BrokenInvariant.check(due.stream().noneMatch(shelf::holds), Invariant.RECORD_LOST);
   }
 
   void arrive(Bounded record, double square, double[] nearest, double[] cited, int step) {
@@ -61,12 +119,15 @@ final class Contenders {
     if (number == byNumber.size()) {
       byNumber.add(null);
       early.add(record.id());
-    } else if (byNumber.get(number) == null) {
+    } else if (byNumber.get(number) == null && !shelf.holds(number)) {
       settled.stream().findFirst().ifPresent(settled::remove);
     }
     Contender known = byNumber.get(number);
     if (known == null) {
       known = new Contender(record);
+      if (shelf.holds(number)) {
+        shelf.take(number, known);
+      }
       byNumber.set(number, known);
       open.add(known);
     }
@@ -91,6 +152,7 @@ final class Contenders {
 
   /** Lets go of the records that are settled or scored, and returns those that never left. */
   List<Contender> sweep() {
+    settled.addAll(shelf.settle(view.cutoff().score()));
     List<Contender> gone = new ArrayList<>();
     open.removeIf(
         record -> {
@@ -121,7 +183,8 @@ final class Contenders {
   List<RungCount> tally(Tallies ofShards) {
     Multiset<Rung> done = EnumMultiset.create(settled, Rung.class);
     done.add(Rung.DISCLOSED, left.size());
-    Rung.tally(done, open.stream().filter(one -> !one.hasLeft()).map(one -> one.by), ofShards);
+    Stream<Rung> atHand = open.stream().filter(one -> !one.hasLeft()).map(one -> one.by);
+    Rung.tally(done, Stream.concat(atHand, shelf.rungs()), ofShards);
     return withoutEarly(ofShards.list());
   }
 

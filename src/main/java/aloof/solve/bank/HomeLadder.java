@@ -86,6 +86,10 @@ final class HomeLadder {
   private final Centers centers;
   private final Published published;
   private final ExactAtHome exact;
+  private final Burst burst;
+
+  /** Lets go of the settled records. */
+  private final Runnable sweep;
 
   /** What exact searches have left of the probes' bounds. */
   private final List<Double> kept = new ArrayList<>();
@@ -97,8 +101,11 @@ final class HomeLadder {
       Inflow inflow,
       Contenders contenders,
       Centers centers,
-      Published published) {
+      Published published,
+      Runnable sweep) {
     this.published = published;
+    this.sweep = sweep;
+    burst = new Burst(view, contenders);
     this.view = view;
     this.ring = ring;
     this.inflow = inflow;
@@ -146,12 +153,17 @@ final class HomeLadder {
     // For the shards, and then for each rung.
     double[] widths = new double[1 + READY];
     Arrays.fill(widths, (double) wanted);
-    while (true) {
+    for (boolean changed = true; ; ) {
       centers.meet(contenders.open().toList());
       published.meet(contenders.open().filter(Contender::isReady).toList());
       double least = Math.max(floor.getAsDouble(), view.cutoff().score());
+      if (changed) {
+        burst.thin(least, among);
+      }
       List<Contender> best =
-          contenders.best(one -> one.isReady() && one.bound >= least && among.test(one), wanted);
+          contenders.best(
+              one -> one.isReady() && !one.waits && one.bound >= least && among.test(one), wanted);
+      makeRoom(least, best);
       double bar = best.size() < wanted ? least : best.getLast().bound;
       double rest = rest();
       // Only all of a wide tie shows which have the smallest ids.
@@ -160,7 +172,21 @@ final class HomeLadder {
       if (rest < bar || (ordered && bar >= NEARLY * rest) || inflow.isUnchecked()) {
         return best;
       }
-      pass(bar, widths);
+      // A burst's net takes long to draw, and a pass of a few hardly changes it.
+      changed = pass(bar, widths) >= LEAST_BEAM || best.isEmpty();
+    }
+  }
+
+  /**
+   * A full gateway gives the places of its settled records to those that wait, and then the places
+   * of much lower ones. If it has neither, it takes no more until some have left.
+   */
+  private void makeRoom(double floor, List<Contender> best) {
+    if (contenders.isFull() && inflow.rest() >= floor) {
+      sweep.run();
+      if (contenders.isFull()) {
+        contenders.shelve(Math.max(floor, NEARLY * inflow.rest()), best);
+      }
     }
   }
 
@@ -181,40 +207,44 @@ final class HomeLadder {
         .toList();
   }
 
-  /** No record that isn't ready has a higher bound. */
+  /** No record that isn't ready, and that the gateway has room for, has a higher bound. */
   double rest() {
     return contenders
         .open()
-        .filter(one -> one.step < READY)
+        .filter(one -> one.step < READY && !one.waits)
         .mapToDouble(one -> one.bound)
-        .reduce(inflow.rest(), Math::max);
+        .reduce(inflow.coming(), Math::max);
   }
 
   /**
    * A funnel: with a quarter of the sections asked, a rung takes twice as many. Only the lowest
    * rung that has work widens. Those above it also take all that is ahead of what waits below, and
-   * no more, since the floor may yet rise past the others.
+   * no more, since the floor may yet rise past the others. Returns how many have had a rung.
    */
-  private void pass(double floor, double[] widths) {
+  private int pass(double floor, double[] widths) {
     int sections = ring.size();
-    if (inflow.rest() >= floor) {
+    double below = -1;
+    if (inflow.coming() >= floor) {
       // A day's shards hand over little in all, so a large bank rather takes it in one lift.
       int sharing = lasting ? sections : Math.min(sections, HomeBounds.NEAR_SECTIONS);
       int beam = (int) Math.clamp(widths[0] / Math.sqrt(sharing), LEAST_BEAM, MOST_BEAM);
       view.timed("a lift to " + (float) floor, beam, () -> inflow.lift(floor, beam, cells()));
       widths[0] *= WIDENING;
+      below = inflow.rest();
     }
-    double below = inflow.rest();
+    int climbed = 0;
     for (int rung = MANY_SECTIONS; rung < READY; rung++) {
       int step = rung;
       int asked =
           step == EXACT
               ? sections
               : step == firstStep(sections) ? HomeBounds.NEAR_SECTIONS : Math.min(sections, MANY);
-      centers.meet(contenders.open().filter(one -> one.step == step).toList());
-
+      List<Contender> here = contenders.open().filter(one -> one.step == step).toList();
+      centers.meet(here);
+      burst.meet(here.stream().filter(one -> !one.waits && one.bound >= floor).toList());
       List<Contender> waiting =
-          contenders.best(one -> one.step == step && one.bound >= floor, Long.MAX_VALUE);
+          contenders.best(
+              one -> one.step == step && !one.waits && one.bound >= floor, Long.MAX_VALUE);
       int most =
           (int)
               Math.min(
@@ -225,11 +255,13 @@ final class HomeLadder {
         most++;
       }
       climb(step, waiting.subList(0, most));
+      climbed += most;
       if (most < waiting.size()) {
         widths[1 + step] *= below < floor ? WIDENING : 1;
         below = Math.max(below, waiting.get(most).bound);
       }
     }
+    return climbed;
   }
 
   /**
@@ -266,13 +298,18 @@ final class HomeLadder {
       // Otherwise a proof needs the search. Without one, only a record that lacks a bound does.
       search(
           records.stream()
-              .filter(one -> !one.searched && ((lasting && !deep) || one.home.length < k))
+              .filter(one -> !one.searched && ((lasting && !deep) || lacksBound(one)))
               .toList());
     } else {
       int sections = step == MANY_SECTIONS ? MANY : ring.size();
       view.timed("a probe of " + sections, records.size(), () -> probe(records, sections, cells()));
     }
     records.forEach(one -> one.step = step + 1);
+  }
+
+  /** A probe without a radius leaves infinite squares for the neighbors that it has missed. */
+  private boolean lacksBound(Contender one) {
+    return Score.of(one.home, k) == Double.POSITIVE_INFINITY;
   }
 
   /**
@@ -344,6 +381,7 @@ final class HomeLadder {
       one.met = 0;
       one.lower(Score.of(one.home, k), Rung.EXACT);
       one.lower(Score.of(one.neighbors(k), k), Rung.PROOF);
+      burst.add(one);
     }
   }
 }

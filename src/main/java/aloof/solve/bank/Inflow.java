@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the shards climb, and reads what they hand over. A record is at any time under its section's
- * {@code rest}, settled, or among the {@link Contenders}. For one thread at a time.
+ * {@code rest}, settled, or among the {@link Contenders}. What those have no room for waits in its
+ * shard's log. For one thread at a time.
  */
 final class Inflow {
   private final Ring ring;
@@ -38,6 +39,9 @@ final class Inflow {
 
   /** By section: no record that hasn't come and isn't settled has a higher bound. */
   private final double[] rests;
+
+  /** The sections that have handed over more than has come. */
+  private final BitSet behind = new BitSet();
 
   private final BitSet unchecked = new BitSet();
 
@@ -69,14 +73,27 @@ final class Inflow {
     unchecked.clear();
   }
 
+  /** No open record that isn't at hand has a higher bound. */
   double rest() {
-    return Doubles.max(rests);
+    return Math.max(Doubles.max(rests), contenders.shelved());
   }
 
-  /** Has each shard with bounds at or over the floor take about {@code beam} more records on. */
+  /** The same, or -1 while no more can come until records have left or are settled. */
+  double coming() {
+    return contenders.isFull() ? -1 : rest();
+  }
+
+  /**
+   * Has each shard with bounds at or over the floor take about {@code beam} more records on, unless
+   * higher ones are on the {@link Shelf}.
+   */
   void lift(double floor, int beam, int cells) {
     catchUp();
-    take(order(floor, beam, cells).get());
+    if (contenders.shelved() > Doubles.max(rests)) {
+      contenders.unshelve(floor, (long) beam * ring.size());
+    } else {
+      take(order(floor, beam, cells).get());
+    }
   }
 
   /**
@@ -84,7 +101,7 @@ final class Inflow {
    * far hold for all that it hands over, until that has been taken in.
    */
   void liftAhead(double floor, int beam, int cells) {
-    if (ahead == null && rest() >= floor) {
+    if (ahead == null && coming() >= floor) {
       ahead = scheduler.fork("lift ahead", order(floor, beam, cells)::get);
     }
   }
@@ -101,13 +118,15 @@ final class Inflow {
   private Supplier<List<List<ShardReply>>> order(double floor, int beam, int cells) {
     List<Section> twice = ring.twice();
     int near = Math.min(ring.size(), HomeBounds.NEAR_SECTIONS);
+    long due = Arrays.stream(rests).filter(rest -> rest >= floor).count();
+    int fitting = Math.clamp(contenders.room() / Math.max(1, due), 1, beam);
     return () ->
         ask(
             section -> rests[section] >= floor,
             section ->
                 ShardLift.newBuilder()
                     .setFloor(floor)
-                    .setBeam(beam)
+                    .setBeam(behind.get(section) ? 0 : fitting)
                     .setCells(cells)
                     .addAllNear(twice.subList(section, section + near)));
   }
@@ -120,19 +139,23 @@ final class Inflow {
   }
 
   private void take(List<List<ShardReply>> all) {
-    BitSet behind = new BitSet();
+    long room = contenders.room();
+    int replies = all.stream().mapToInt(List::size).sum();
     for (int section = 0; section < all.size(); section++) {
       if (!all.get(section).isEmpty()) {
-        behind.set(section, !take(section, all.get(section)));
+        behind.set(section, !take(section, all.get(section), Math.ceilDiv(room, replies)));
       }
     }
-    if (!behind.isEmpty()) {
+    if (!behind.isEmpty() && !contenders.isFull()) {
       take(ask(behind::get, _ -> ShardLift.newBuilder()));
     }
   }
 
-  /** Says whether the replies, which cover the section, have brought all that was handed over. */
-  private boolean take(int section, List<ShardReply> replies) {
+  /**
+   * Takes at most so many records from each reply. Together those cover the section. Says whether
+   * all that was handed over has come.
+   */
+  private boolean take(int section, List<ShardReply> replies, long most) {
     boolean whole = true;
     double rest = -1;
     for (ShardReply reply : replies) {
@@ -143,7 +166,8 @@ final class Inflow {
       List<Bounded> records = Bounded.from(reply.getItems());
       List<double[]> cited = Codec.lists(reply.getDistances(), records.size(), false);
       List<double[]> nearest = Codec.lists(lifted.getNearest(), records.size(), false);
-      for (int r = 0; r < records.size(); r++) {
+      int taken = (int) Math.min(most, records.size());
+      for (int r = 0; r < taken; r++) {
         contenders.arrive(
             records.get(r),
             lifted.getSquares(r),
@@ -151,8 +175,8 @@ final class Inflow {
             cited.get(r),
             HomeLadder.firstStep(ring.size()));
       }
-      had.get(section).put(lifted.getIncarnation(), lifted.getFrom() + records.size());
-      whole &= lifted.getFrom() + records.size() == lifted.getHanded();
+      had.get(section).put(lifted.getIncarnation(), lifted.getFrom() + taken);
+      whole &= lifted.getFrom() + taken == lifted.getHanded();
       rest = Math.max(rest, lifted.getRest());
     }
     rests[section] = whole ? rest : Double.POSITIVE_INFINITY;

@@ -113,6 +113,12 @@ final class Keepsakes {
     }
   }
 
+  /** For a full gateway: the settled records go now, and don't wait for more to cite. */
+  void makeRoom() {
+    settledAtHome(contenders.sweep());
+    cite();
+  }
+
   private void add(Contender one, Claim.Builder claim) {
     queries.add(new Search.Query(one.point, 0));
     claims.add(claim.setId(one.id.bytes()).build());

@@ -1,6 +1,7 @@
 package aloof.solve.bank;
 
 import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.RunHeap;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,11 @@ public interface Machines extends Nodes {
   /** About how long a stand-in needs to index a partition, which is the price of a false alarm. */
   default Duration standInTime() {
     return Duration.ZERO;
+  }
+
+  /** The gateway's heap, as far as one run may count on it. */
+  default long heapBytes() {
+    return RunHeap.BYTES;
   }
 
   /** Returns once this member has applied all that its bank had committed before the call. */

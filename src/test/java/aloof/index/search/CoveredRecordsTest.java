@@ -54,6 +54,17 @@ class CoveredRecordsTest {
     assertEquals(-1, climber.rest());
   }
 
+  /** It scores just over five million, and four with itself for a neighbor. */
+  @Test
+  void aRecordThatTakesASeatBesideANeighborIsNotItsOwnWitness() {
+    Covers covers = new Covers(index, K, (_, _) -> {});
+    covers.seat(1, new Covers.Seat(HANDLE, 15, K, 0));
+    var climber = new Climber(Selection.all(index), covers, K, Climber.Plan.EVERY_PROBE, scheduler);
+    long[] open = climber.climb(4.5e6, 4.5e6, 1000);
+    assertEquals(1, open.length);
+    assertTrue(Ranked.bound(open[0]) > 5e6);
+  }
+
   @Test
   void aCoverTakesNoMemoryForTheOtherRecords() {
     // Loads the classes.

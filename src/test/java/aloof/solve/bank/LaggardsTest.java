@@ -1,7 +1,10 @@
 package aloof.solve.bank;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
@@ -35,6 +38,36 @@ class LaggardsTest {
     assertEquals(Set.of(), laggards.slowest(3));
     IntStream.range(0, 10).forEach(_ -> laggards.observe(times));
     assertEquals(Set.of("c"), laggards.slowest(3));
+  }
+
+  /** For so long that nothing earlier counts. */
+  private void steadily(double lag) {
+    IntStream.range(0, 30).forEach(_ -> search(node -> (long) (1e6 * (node == 0 ? lag : 1))));
+  }
+
+  @Test
+  void oneLagsFromTwoFifthsOverTheMedianUntilItIsUnderOneFifth() {
+    steadily(1.38);
+    assertFalse(laggards.lags("n0"));
+    steadily(1.42);
+    assertTrue(laggards.lags("n0"));
+    steadily(1.22);
+    assertTrue(laggards.lags("n0"));
+    steadily(1.18);
+    assertFalse(laggards.lags("n0"));
+  }
+
+  @Test
+  void aPauseCountsAsFourMedians() {
+    steadily(100);
+    assertEquals(4, laggards.lag("n0"), 1e-3);
+  }
+
+  @Test
+  void aBankDoesWithoutATenthOrTwoButNeverOverAThird() {
+    assertEquals(
+        List.of(0, 1, 1, 2, 2, 3, 22),
+        IntStream.of(2, 3, 5, 6, 29, 30, 222).mapToObj(Laggards::few).toList());
   }
 
   @Test
