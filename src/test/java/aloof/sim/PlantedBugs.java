@@ -214,7 +214,7 @@ List<Piece> pieces = open(view, refs);
               "a slice that is not at hand is left out",
               new Edit(
                   "storage/replica/PieceFetcher.java",
-                  "slices.ensure(view, partitions, position);",
+                  "slices.ensure(self, view, partitions, position);",
                   ""),
               new Edit(
                   "storage/replica/SliceCache.java",
