@@ -17,6 +17,7 @@ When the cut-off fell, the run waited 66 s for the bank of 221 alone.
 | There, up to 256 candidates go to all banks in one trip, in place of 64 | Up to two in a small wave | Their copies |
 | A bank whose own list ends under the guide takes a third wave at once | The wait for the slowest bank's second | Two short trips for each bank |
 
+In that model all five together sent 145,179 records in place of 143,071, with the same digest.
 An own list of 100 moves by about 1.8% from day to day, and the guide is 2% low. So about six of 50 banks need that third wave. A guide that none falls under would send a third more records.
 
 ## A full list in a large bank
@@ -46,6 +47,8 @@ We had suspected the gateway's handling of foreign candidates. On one core with 
 | With the processor's AES-GCM | 22 | 485 | 164 | 165 | 314 |
 
 So that was 1.7 s of the 15 that the 221's gateway used, and is now 1.2. The JVM uses those instructions only from optimized callers, and a night has too few batches to make any.
+
+The hub also keeps each candidate's distances in one array for all its rungs. A night's 260,000 lists are 110 MB, and each rung's new ones outlived the young generation. That was not timed either.
 
 ## Not built
 

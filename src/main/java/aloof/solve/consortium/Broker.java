@@ -60,6 +60,18 @@ final class Broker {
     boolean exact;
     long handle;
     boolean claimed;
+
+    /**
+     * In place, since a night's lists are 100 MB that a new array for each rung would leave to full
+     * collections.
+     */
+    private void keep(double[] list) {
+      if (list.length == nearest.length) {
+        System.arraycopy(list, 0, nearest, 0, list.length);
+      } else {
+        nearest = list;
+      }
+    }
   }
 
   final int bank;
@@ -184,6 +196,7 @@ final class Broker {
       Known one = all.get(c);
       if (batch.getFrom() == 0) {
         one.homeBound = Score.of(lists[c], k);
+        one.keep(lists[c]);
       } else {
         // A stretch that came twice would count its records twice.
         BrokenInvariant.check(one.probed == batch.getFrom(), Invariant.ANSWER_MISMATCHED);
@@ -202,7 +215,7 @@ final class Broker {
     merge(answers.stream().filter(answer -> !answer.cancel(false)).toList(), lists, false);
     for (int c = 0; c < lists.length; c++) {
       Known one = all.get(c);
-      one.nearest = lists[c];
+      one.keep(lists[c]);
       one.probed = batch.getTo();
       one.bound = Math.min(one.bound, Score.of(lists[c], k));
     }
