@@ -54,7 +54,7 @@ A run still builds one after a night and a half of searches, since a cold run ha
 
 ## The hard cases
 
-**The goals for vectors and for a top 100,000 are missed.** Single runs of `aloof bench` with six uneven banks of one node, seed 71 and the caps lifted, on four cores of that busy machine.
+**The goals for vectors and for a top 100,000 were missed,** and [both were taken up later](tighter-probes.md#a-top-100000). Single runs of `aloof bench` with six uneven banks of one node, seed 71 and the caps lifted, on four cores of that busy machine.
 
 | Seconds | 0.6.0 | Now | Goal |
 |---|---|---|---|
