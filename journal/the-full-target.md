@@ -102,7 +102,7 @@ What stands in the way, in the order of its cost:
 ## What else failed
 
 - **A cold run scores again all that had left.** After its own four waves, the day's list sent about 250,000 records to be scored exactly, with 3.2 GB between sites. It missed its first deadline in that step. At the second it had also waited 143 s for its turn.
-- **After each restart, the 221's chores failed for four minutes.** Most of its nodes logged "No running machine has a sound copy", while all machines were up. The second time that named 135 files, and the bank of 20 did so too. It ended by itself, and we don't know the cause.
+- **After each restart, the 221's chores failed for four minutes.** Most of its nodes logged "No running machine has a sound copy", while all machines were up. The second time that named 135 files, and the bank of 20 did so too. It ended by itself. [The cause](a-search-that-was-cubed.md) was found later.
   A cold run then waited 129 s for the 221 alone, against 13 s at another time.
 - **Night 9 took 227 s.** It began 160 s after a restart, in the midst of that: the 221 loaded for 29.5 s, where no other bank passed 5.2, and the opening took 38 s. Its window had two days, and it went through an unguided day's four waves. One bank of 4 took 33 s for its first. We didn't separate these causes.
 

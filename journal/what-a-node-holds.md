@@ -24,7 +24,7 @@ We suspected ended runs' state, direct buffers and malloc's arenas. Heap dumps b
 So a full node lives on 600 MB or more. **`MaxHeapFreeRatio=50` let the serial collector keep as much again,** and a page that was touched once stays resident. A build touches 1.4 GB.
 Twice 600 and 190 is the trial's 1.4 GB. Its 1.8 came after a cold run, and would be 800 live. We didn't dump such a node, so that is inferred.
 
-Now `HeapTrimmer` sets the ratio before each collection, to keep only the slack of a night. A ratio of 0 would have each night fault its slack in again, from a full page cache. We didn't try that. G1 grows by the same ratios, and is left alone.
+Now `HeapTrimmer` sets the ratio before each collection, to keep only the slack of a night. A ratio of 0 would have each night fault its slack in again, from a full page cache. We didn't try that. G1 grows by the same ratios, and is left alone. `HeapTrimmerTest` holds a heap of 600 MiB to that.
 
 | Anonymous MB | Before | After |
 |---|---|---|
