@@ -42,7 +42,7 @@ final class Thrift {
   /** Of all lists. A recall begins by showing about twice as many candidates. */
   private final int places;
 
-  /** The share of the candidates that a recall has come to. Its first wave only sends them. */
+  /** The share of the candidates that the next recall shows. The first only sends them, and the second shows ever more. */
   private double shown;
 
   /** The candidates at the last review. */
@@ -60,9 +60,9 @@ final class Thrift {
     cares =
         new ArrayDeque<>(
             repeats
-                ? List.of(Care.CONFINED, Care.RECALLING, Care.CONFINED, Care.SPARING, Care.NONE)
+                ? List.of(Care.CONFINED, Care.RECALLING, Care.CONFINED, Care.RECALLING, Care.CONFINED, Care.SPARING, Care.NONE)
                 : earlier.isPresent()
-                    ? List.of(Care.NONE, Care.RECALLING, Care.NONE)
+                    ? List.of(Care.NONE, Care.RECALLING, Care.RECALLING, Care.NONE)
                     : List.of(Care.NONE));
   }
 
@@ -115,14 +115,16 @@ final class Thrift {
     Optional<WaveReport> limited = highest.filter(report -> !report.getLimit().isEmpty());
     least = goesOn ? 0 : limited.map(WaveReport::getWithheld).orElse(0.0);
     first = first.filter(_ -> !stuck || highest.isPresent());
-    boolean trickles =
-        repeats && cares.contains(Care.RECALLING) && TRICKLE * (candidates - sent) < candidates;
+    boolean trickles = repeats && shown == 0 && TRICKLE * (candidates - sent) < candidates;
     sent = candidates;
-    if (isRecalling() && shown < 1) {
+    if (isRecalling()) {
+      if (shown == 0 || shown == 1) {
+        cares.remove();
+      }
       shown = Math.min(1, shown > 0 ? GROWTH * shown : 2.0 * places / (double) (1 + candidates));
       return Optional.empty();
     }
-    if (isRecalling() || ((stuck || trickles) && highest.isPresent() && cares.size() > 1)) {
+    if ((stuck || trickles) && highest.isPresent() && cares.size() > 1) {
       cares.remove();
       return Optional.empty();
     }
