@@ -41,7 +41,7 @@ This is the small case on seed 7331, which nothing was tuned on, with 0.6.0 firs
 | `copies` | 5,463; 5,070 | 22,477; 5,347 | 8,748; 5,289 | 2,883; 2,748 |
 | `plans` | 2,130; 1,868 | 2,590; 2,372 | 3,189; 2,363 | 4,510; 4,665 |
 
-**The second night of `one-hot` misses its limit.** Nine in ten of its records had been settled at home the night before, probably by foreign candidates, which they then cite.
+**The second night of `one-hot` missed its limit,** until [a later change](cheap-reruns.md#the-second-night-of-one-hot). Nine in ten of its records had been settled at home the night before, probably by foreign candidates, which they then cite.
 A record cited them in the wave that settled it, when there were just enough. It now waits until they have doubled, or the run ends. That made those two nights 20,487 and 7,109, so the second is still 1.24 times 0.6.0's. The other rows were not counted again.
 Also citing for records that a center had settled before they were ready gave 19,705. It was left out: that may be noise, and a group of a million would pay for it.
 

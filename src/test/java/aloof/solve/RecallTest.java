@@ -30,7 +30,7 @@ class RecallTest {
   private static final int BANKS = 6;
 
   @Test
-  void itScoresFewCandidatesAndShowsNoneToABankWithoutOpenRecords() {
+  void itScoresFewCandidates() {
     inOrders(
         1,
         threads -> {
@@ -43,10 +43,8 @@ class RecallTest {
           var question = Question.newBuilder().setTop(200).setNeighbors(10).setCold(true);
           question.setPerBank(30).setWindow(days.newest());
           var first = consortium.run(question);
-          Set<String> done = new HashSet<>();
           var recalling = new AtomicBoolean();
           var scored = new LongAdder();
-          var needless = new LongAdder();
           consortium.listener =
               (request, reply) -> {
                 Wave wave = request.getAdvance().getWave();
@@ -55,22 +53,11 @@ class RecallTest {
                 if (recalling.get() && batch.getPurpose() == Batch.Purpose.SCORE) {
                   scored.add(batch.getTokensCount());
                 }
-                if (wave.getShown() > 0
-                    && wave.getCounting()
-                    && !reply.getAdvance().getReport().getOpen()) {
-                  done.add(reply.getBank());
-                }
-                if (done.contains(reply.getBank())) {
-                  request.getInquire().getInquiriesList().stream()
-                      .filter(one -> one.getScoresCount() > 0 && one.getRadii(0) == 0)
-                      .forEach(one -> needless.add(one.getScoresCount()));
-                }
               };
           assertEquals(first.list(), consortium.rerun(question).list());
           assertEquals(first.disclosed(), consortium.everDisclosed());
-          assertFalse(done.isEmpty());
+          assertTrue(recalling.get());
           assertTrue(10 * scored.sum() < first.disclosed(), scored + " of " + first.disclosed());
-          assertEquals(0, needless.sum());
         });
   }
 
@@ -79,7 +66,7 @@ class RecallTest {
    * the other under a cut-off of 950, but a probe's verdict of 850 won't.
    */
   @Test
-  void anotherBanksCandidateIsScoredIfOnlyThatSettlesARecord() {
+  void itShowsOnlyTheBankWithAnOpenRecordAndScoresTheCandidateBesideIt() {
     inOrders(
         2,
         threads -> {
@@ -90,6 +77,26 @@ class RecallTest {
           var question = Question.newBuilder().setTop(1).setNeighbors(20).setCold(true);
           List<Entry> list = consortium.run(question).list();
           long left = consortium.everDisclosed();
+          Set<String> done = new HashSet<>();
+          var recalling = new AtomicBoolean();
+          var needless = new LongAdder();
+          consortium.listener =
+              (request, reply) -> {
+                Wave wave = request.getAdvance().getWave();
+                if (wave.getShown() > 0
+                    && wave.getCounting()
+                    && !reply.getAdvance().getReport().getOpen()) {
+                  done.add(reply.getBank());
+                }
+                if (request.hasAdvance()) {
+                  recalling.set(wave.getCare() == Wave.Care.RECALLING);
+                }
+                if (recalling.get() && done.contains(reply.getBank())) {
+                  request.getInquire().getInquiriesList().stream()
+                      .filter(one -> one.getScoresCount() > 0 && one.getRadii(0) == 0)
+                      .forEach(one -> needless.add(one.getScoresCount()));
+                }
+              };
           var wanted = new LongAdder();
           consortium.steerer =
               request -> {
@@ -112,6 +119,8 @@ class RecallTest {
           assertEquals(list, consortium.rerun(question).list());
           assertEquals(left, consortium.everDisclosed());
           assertTrue(wanted.sum() > 0);
+          assertFalse(done.isEmpty());
+          assertEquals(0, needless.sum());
         });
   }
 }

@@ -42,7 +42,10 @@ final class Thrift {
   /** Of all lists. A recall begins by showing about twice as many candidates. */
   private final int places;
 
-  /** The share of the candidates that the next recall shows. The first only sends them, and the second shows ever more. */
+  /**
+   * The share of the candidates that the next recall shows. The first only sends them, and the
+   * second shows ever more.
+   */
   private double shown;
 
   /** The candidates at the last review. */
@@ -60,7 +63,14 @@ final class Thrift {
     cares =
         new ArrayDeque<>(
             repeats
-                ? List.of(Care.CONFINED, Care.RECALLING, Care.CONFINED, Care.RECALLING, Care.CONFINED, Care.SPARING, Care.NONE)
+                ? List.of(
+                    Care.CONFINED,
+                    Care.RECALLING,
+                    Care.CONFINED,
+                    Care.RECALLING,
+                    Care.CONFINED,
+                    Care.SPARING,
+                    Care.NONE)
                 : earlier.isPresent()
                     ? List.of(Care.NONE, Care.RECALLING, Care.RECALLING, Care.NONE)
                     : List.of(Care.NONE));
