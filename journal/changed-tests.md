@@ -265,3 +265,16 @@ That reader also read the simulation's variants, `PlantedBugs` and `BorderWatch`
 - No planted bug disables `Certifier`'s check that every scored record is listed or settled.
 - "A group's member is its own witness" has no direct successor, and no planted overdraft is particular to groups or nominees.
 - The check for fingerprints doesn't read `WaveReport.expected` or `crowding.bound`.
+
+### Those gaps, closed
+
+Their author, a model, planted each bug in a scratch copy, and saw the test fail.
+
+| Gap | Test | With the bug |
+|---|---|---|
+| The certificate's check of scored records | `WaveOrdersTest.noBankCertifiesAListThatLacksOneOfItsScoredRecords`, and a bug in `SolverBugs` | The bank certifies. Seed 0 gives a wrong list |
+| A group's member as its own witness | `CoveredRecordsTest`, for a seat that the index finds. The bug in `SolverBugs` is also in a seat from another node, which has no test by itself | The outlier is settled. Seed 2 fails |
+| Overdrafts by groups | `WaveOrdersTest.groupsThatGoFirstGetOnlyTheCreditToo`, and a bug in `InWaves` | 600 leave for a credit of 100. Seed 12 fails |
+| Fingerprints | `BorderWatch` also reads `expected` and `crowding.bound`. No number may exceed the common stand-in, so a single fingerprint now fails too | Seed 1 fails for each of two bugs in `InWaves` |
+| `FullRegionTest` | `FullGatewayTest` has its two cases with their data and limit. It also counts what is held, and has a failover. A sweep has [full gateways](full-gateways-and-bursts.md) | 972 are held for 120, and 145 for 30 |
+| The thresholds for laggards | `LaggardsTest`, and `SlowAndLostNodesTest` for the least lag and the price of help | Each of six changed thresholds fails a case |

@@ -94,5 +94,5 @@ This is `burst` in three banks of 300,000 over six days, with only earlier days 
 | A record takes triangle bounds only from about the nearest candidates, and not from all | 22,744 | 7 | 50 |
 | While most ready records have such bounds, a wave adds only half | 19,012 | 10 | 37 |
 
-**A million stay out of reach,** and were not tried. Every member is probed for and handed to the gateway, and half of them leave. The triangle bound allows a score to change by `k` for each unit of distance, and here it changes by far less.
+**A million stayed out of reach,** and were not tried. Every member was probed for and handed to the gateway, and half of them left, until [a net](full-gateways-and-bursts.md#the-burst) thinned them. The triangle bound allows a score to change by `k` for each unit of distance, and here it changes by far less.
 A bound from the score's slope would settle most, but the other banks would have to tell the direction of a candidate's neighbors.

@@ -96,5 +96,5 @@ These two came after that trial. In the second, the large bank's waves at home t
 ## What is left
 
 - Two of the old limits in tests, which [are known bugs](waves-by-default.md).
-- Nothing bounds the gateway's open records. It held 452,000 in a cold run of 5.5 billion, and settled members of groups stay while the cut-off is low.
+- The gateway held 452,000 open records in a cold run of 5.5 billion. They have since [got a bound](full-gateways-and-bursts.md).
 - A group that is settled at home gets no proof of the bank's own, so its members are probed for each night.
