@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -106,10 +107,37 @@ public final class StoredRecords {
   private final BankCaller peers;
   private final Scheduler scheduler;
 
+  /** The state of all its reads, or null if each takes the latest. */
+  private final @Nullable CatalogUpdate pinned;
+
+  /** The machines no longer have the pinned position. */
+  private static final class Outdated extends RuntimeException {}
+
   StoredRecords(OptionalLong snapshot, BankCaller peers, Scheduler scheduler) {
+    this(snapshot, peers, scheduler, null);
+  }
+
+  private StoredRecords(
+      OptionalLong snapshot,
+      BankCaller peers,
+      Scheduler scheduler,
+      @Nullable CatalogUpdate pinned) {
+    this.pinned = pinned;
     this.snapshot = snapshot;
     this.peers = peers;
     this.scheduler = scheduler;
+  }
+
+  /** Makes several reads see one position, whatever is loaded meanwhile. It may repeat them. */
+  public <T> T together(Function<StoredRecords, T> reads) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      try {
+        return reads.apply(new StoredRecords(snapshot, peers, scheduler, state()));
+      } catch (Outdated _) {
+        // The next attempt takes a newer one.
+      }
+    }
+    throw changing();
   }
 
   public Days countByDay(ZoneId zone) {
@@ -129,7 +157,7 @@ public final class StoredRecords {
 
   private Days count(ZoneId zone, long beforeMillis, boolean sumOnly) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      CatalogUpdate state = state();
+      CatalogUpdate state = state(attempt);
       var query =
           DaysQuery.newBuilder()
               .setPosition(position(state))
@@ -167,7 +195,7 @@ public final class StoredRecords {
 
   public Checked misfits(Schema schema) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      CatalogUpdate state = state();
+      CatalogUpdate state = state(attempt);
       var query =
           MisfitQuery.newBuilder()
               .setHistory(state.getHead().getHistory())
@@ -201,7 +229,7 @@ public final class StoredRecords {
    */
   public ValueSizes sizes(List<String> features) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      CatalogUpdate state = state();
+      CatalogUpdate state = state(attempt);
       if (position(state) == 0) {
         return new ValueSizes();
       }
@@ -239,7 +267,7 @@ public final class StoredRecords {
   /** The search needs only its kind and its limit. */
   public Hits search(RecordSearch search) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      CatalogUpdate state = state();
+      CatalogUpdate state = state(attempt);
       var query =
           search.toBuilder()
               .setHistory(state.getHead().getHistory())
@@ -280,7 +308,7 @@ public final class StoredRecords {
 
   private List<Found> findSome(List<String> texts) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      CatalogUpdate state = state();
+      CatalogUpdate state = state(attempt);
       Schema schema = BankSchemas.inForce(state.getHead());
       List<RecordId> ids = texts.stream().map(schema::parseId).distinct().toList();
       Map<Integer, List<RecordQuery>> queries =
@@ -348,6 +376,13 @@ public final class StoredRecords {
         texts,
         empty,
         Attributes.decode(schema.attributes(), stored.getAttributes().toByteArray()));
+  }
+
+  private CatalogUpdate state(int attempt) {
+    if (pinned != null && attempt > 0) {
+      throw new Outdated();
+    }
+    return pinned != null ? pinned : state();
   }
 
   CatalogUpdate state() {

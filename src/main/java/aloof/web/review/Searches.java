@@ -117,16 +117,21 @@ public record Searches(BankClient bank, WebState state, Scheduler scheduler) {
     log(
         reader,
         ("by " + asked.getAttribute() + " " + TimeWindows.words(asked.getWindow())).strip());
-    Hits hits =
-        records()
-            .search(
-                RecordSearch.newBuilder()
-                    .setSharing(
-                        asked.toBuilder().clearValues().addAllValues(Attributes.spellings(value)))
-                    .setLimit(reader.offset + reader.limit)
-                    .build());
-    return new Sharing(
-        rows(hits, false, schema, reader), hits.total(), schema.attributes(), schema.names());
+    RecordSearch search =
+        RecordSearch.newBuilder()
+            .setSharing(asked.toBuilder().clearValues().addAllValues(Attributes.spellings(value)))
+            .setLimit(reader.offset + reader.limit)
+            .build();
+    return records()
+        .together(
+            stored -> {
+              Hits hits = stored.search(search);
+              return new Sharing(
+                  rows(stored, hits, false, schema, reader),
+                  hits.total(),
+                  schema.attributes(),
+                  schema.names());
+            });
   }
 
   /** Empty if no record has the id. */
@@ -138,12 +143,18 @@ public record Searches(BankClient bank, WebState state, Scheduler scheduler) {
     return PastedId.readings(text, schema).stream()
         .flatMap(id -> records().find(schema.format(id)).stream())
         .findFirst()
-        .map(record -> neighbors(record, schema, reader));
+        .flatMap(record -> neighbors(record.id(), schema, reader));
   }
 
-  private Neighbors neighbors(Found record, Schema schema, Reader reader) {
+  private Optional<Neighbors> neighbors(String id, Schema schema, Reader reader) {
+    log(reader, "neighbors of " + schema.with(Pseudonyms.NONE).format(schema.parseId(id)));
+    return records()
+        .together(
+            stored -> stored.find(id).map(record -> neighbors(stored, record, schema, reader)));
+  }
+
+  private Neighbors neighbors(StoredRecords stored, Found record, Schema schema, Reader reader) {
     RecordId id = schema.parseId(record.id());
-    log(reader, "neighbors of " + schema.with(Pseudonyms.NONE).format(id));
     double[] given =
         schema.names().stream()
             .mapToDouble(name -> record.features().getOrDefault(name, Double.NaN))
@@ -156,7 +167,7 @@ public record Searches(BankClient bank, WebState state, Scheduler scheduler) {
         .addAllPoint(Doubles.asList(schema.prepare(given)));
     return new Neighbors(
         record.id(),
-        rows(records().search(search.build()), true, schema, reader),
+        rows(stored, stored.search(search.build()), true, schema, reader),
         schema.attributes(),
         schema.names());
   }
@@ -174,11 +185,11 @@ public record Searches(BankClient bank, WebState state, Scheduler scheduler) {
     state.record(StoredAccesses.newBuilder().addEntries(entry).build());
   }
 
-  /** Without a record that was deleted a moment ago. */
-  private List<StoredRow> rows(Hits hits, boolean measured, Schema schema, Reader reader) {
+  private List<StoredRow> rows(
+      StoredRecords stored, Hits hits, boolean measured, Schema schema, Reader reader) {
     List<Hit> wanted = hits.inOrder().stream().skip(reader.offset).toList();
     Map<RecordId, Hit> byId = Maps.uniqueIndex(wanted, Hit::id);
-    List<Found> found = records().findAll(Lists.transform(wanted, hit -> schema.format(hit.id())));
+    List<Found> found = stored.findAll(Lists.transform(wanted, hit -> schema.format(hit.id())));
     state.freshness.current();
     return found.stream()
         .map(

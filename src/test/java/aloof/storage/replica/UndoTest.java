@@ -513,6 +513,24 @@ class UndoTest {
   }
 
   @Test
+  void readsThatBelongTogetherSeeOnePositionWhileARecordIsDeleted() {
+    SimBank bank = new SimBank(6, 4, SCHEMA);
+    bank.load(Map.of(bank.id(1), Row.of(1, 1), bank.id(2), Row.of(2, 2)));
+    List<Long> seen =
+        bank.client
+            .records(OptionalLong.empty())
+            .together(
+                stored -> {
+                  long counted = stored.countByDay(ZoneOffset.UTC).records();
+                  if (counted == 2) {
+                    bank.delete(List.of(bank.id(2)));
+                  }
+                  return List.of(counted, (long) stored.findAll(List.of("1", "2")).size());
+                });
+    assertEquals(seen.getFirst(), seen.getLast());
+  }
+
+  @Test
   void recordsAreCountedByDayAndFoundById() {
     SimBank bank = new SimBank(6, 4, SCHEMA);
     long late = Instant.parse("2027-03-27T23:30:00Z").toEpochMilli();
