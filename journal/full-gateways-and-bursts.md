@@ -47,8 +47,8 @@ A burst of 500,000 in one JVM, with room for 320,000, took 71 s and let out 3,49
 
 ## What is left
 
-- **A million still miss the goal** of five ordinary nights. At 400,000, four fifths of the CPU go to 73,000 exact searches at home, at about 3.5 ms each.
-- 44,000 of those were in one count, whose level was a bin of the histogram too low. A bin is 0.04% of a score, which is about the burst's whole spread.
+- **A million still miss the goal** of five ordinary nights. At 400,000, four fifths of the CPU go to 75,000 exact searches at home, at about 3.3 ms each.
+- 44,000 of those were in one count, whose level was 875.5 for a cut-off of 875.7. Levels come from a histogram. A bin is 0.04% of a score, which is about the burst's whole spread.
 - The ordinary night of 1.35 million arrivals also spent 256 CPU seconds on exact searches. We suspect that probes choose cells which hold no older records. That was not examined, nor run on the earlier build.
 - A rerun draws another net. In `BurstTest` it lets out one new record beside about 1,000.
 - Only questions whose window holds no neighbors get a net.
