@@ -25,6 +25,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -385,7 +386,15 @@ public final class KeyIssuer {
         Files.exists(layout.revocations(site))
             ? Lists.transform(trust(site).notes(), Trust.Note::of)
             : List.of();
-    Instant start = CertificateStarts.next(holder.name(), readIfSound(last), notes, Instant.now());
+    // A revocation tells the old HTTPS certificate from the new by this start too.
+    Optional<X509Certificate> latest =
+        Stream.concat(
+                readIfSound(last).stream(),
+                readIfSound(layout.https(holder.name()).certificate())
+                    .filter(Subject::isOurs)
+                    .stream())
+            .max(Comparator.comparing(X509Certificate::getNotBefore));
+    Instant start = CertificateStarts.next(holder.name(), latest, notes, Instant.now());
     return authority(site).issue(holder, start, life);
   }
 

@@ -145,6 +145,13 @@ class KeyIssuerTest {
   }
 
   @Test
+  void alsoOneThatWasIssuedInTheSecondOfTheRenewal() throws InterruptedException {
+    Thread.sleep(1000 - System.currentTimeMillis() % 1000);
+    keys().issueHttps(ClusterFolder.readConfig(layout()).getProcessesList().getLast(), false);
+    aMachinesHttpsCertificateIsRevokedWithItsOther(true);
+  }
+
+  @Test
   @KnownBug("operator3-token-sent-after-revoking-by-certificate")
   void alsoByARevocationOfAnEarlierRelease() {
     String node = BANK + "-node-01";
