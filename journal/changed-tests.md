@@ -278,3 +278,11 @@ Their author, a model, planted each bug in a scratch copy, and saw the test fail
 | Fingerprints | `BorderWatch` also reads `expected` and `crowding.bound`. No number may exceed the common stand-in, so a single fingerprint now fails too | Seed 1 fails for each of two bugs in `InWaves` |
 | `FullRegionTest` | `FullGatewayTest` has its two cases with their data and limit. It also counts what is held, and has a failover. A sweep has [full gateways](full-gateways-and-bursts.md) | 972 are held for 120, and 145 for 30 |
 | The thresholds for laggards | `LaggardsTest`, and `SlowAndLostNodesTest` for the least lag and the price of help | Each of six changed thresholds fails a case |
+
+## The moves' loaders confirm their loads
+
+Seed 22 of `MovesSimulationTest` failed once other changes had moved its timing: a single score used a snapshot without a load of 0.2 s before, at a bank that was cut off.
+That test's loaders counted a load as acknowledged once it was stored. No command does: they wait until [the ledger holds its position](../docs/runs.md#when-a-load-is-acknowledged), and a score's reuse of a snapshot rests on that. The main simulation's loaders always did.
+
+These now confirm too, with the same seeds and checks. That moves each seed's course, so the old course of seed 22 was also played without that one check, and passed.
+What the test no longer shows is that a new snapshot holds loads which were stored but never confirmed. Nothing promises that.

@@ -34,6 +34,8 @@ class MovesSimulationTest {
     List<CompletableFuture<?>> work = new ArrayList<>();
     for (Site site : trial.world.sites) {
       Loader loader = trial.loaders.get(site.number);
+      // Like the commands, it acknowledges only what the ledger has confirmed.
+      loader.isMember = () -> true;
       int records = trial.world.plan.records().get(site.number);
       work.add(trial.fork(() -> loader.store(loader.load(records))));
     }
