@@ -1,17 +1,17 @@
 # This release against 0.6.0, on one machine
 
-The waves had six goals for a night's lists in 20 banks. **The four on cost are missed, by far.** Those on waves and records are met.
+The waves had six goals for a night's lists in 20 banks. **The four on cost are missed, by far.** Those on waves and records are met on the nights.
 
 | Medians, as a share of 0.6.0's | Goal | Night 2 | Night 3 | |
 |---|---|---|---|---|
-| Seconds | 0.33 | 0.68 | 0.69 | **Missed** |
-| Nodes' CPU | 0.40 | 0.65 | 0.85 | **Missed** |
-| Coordinators' CPU | 0.25 | 0.72 | 0.69 | **Missed** |
-| Bytes between sites | 0.50 | 0.87 | 0.80 | **Missed** |
-| The day's waves, as a count | 5 | 3 or 4 | 2 | Met |
-| Records that left | 1.15 | 1.00 | 1.11 | Met |
+| Seconds | 0.33 | 0.70 | 0.72 | **Missed** |
+| Nodes' CPU | 0.40 | 0.77 | 0.93 | **Missed** |
+| Coordinators' CPU | 0.25 | 0.39 | 0.42 | **Missed** |
+| Bytes between sites | 0.50 | 0.84 | 0.80 | **Missed** |
+| The day's waves, as a count | 5 | 4 | 2 | Met |
+| Records that left | 1.15 | 1.01 | 1.12 | Met |
 
-The first, cold list sends 1.01 times the records. It is no faster (1.08, within 0.6.0's range), and sends 1.21 times the bytes.
+**The first, cold list sends 1.16 times the records, just over that limit.** It takes 1.11 times the seconds, and sends 1.25 times the bytes. On the two other seeds below, earlier builds sent 1.01 and 1.11 times the records.
 
 ## Method
 
@@ -24,7 +24,24 @@ Each comparison had a fresh virtual machine with 32 vCPUs of an AMD EPYC and 128
 
 Within a comparison, each list had one digest in all finished runs, the banks' own lists included. None was checked by pooling. A cell has the runs in their order.
 
-## `8625c4dd`, seed 464524
+## `b8064d04`, seed 858213
+
+The host had other tenants. The new build's second run waited 1,041 CPU seconds for it, 0.6.0's third 640, and no other more than 66.
+
+| Step | Build | Seconds | Nodes' CPU | Coordinators' CPU | MB | Records | Waves (at night, the day's) |
+|---|---|---|---|---|---|---|---|
+| The first full list | 0.6.0 | 13.19, 11.66, 12.69 | 242, 219, 230 | 25.6, 23.8, 24.5 | 35.7, 40.1, 37.8 | 5,433; 6,137; 5,853 | 16, 18, 16 |
+| | New | 13.62, 16.29, 14.05 | 186, 199, 188 | 14.4, 15.1, 14.1 | 47.2, 47.5, 46.2 | 6,762; 6,829; 6,601 | 7, 7, 7 |
+| The first day's list | 0.6.0 | 6.15, 5.62, 7.56 | 125, 117, 148 | 13.4, 11.5, 14.4 | 31.8, 32.2, 33.1 | 5,989; 5,984; 6,014 | 6, 5, 5 |
+| | New | 3.50, 4.70, 3.40 | 67, 72, 66 | 3.7, 4.3, 4.0 | 20.3, 20.1, 20.1 | 6,141; 6,171; 6,122 | 3, 3, 3 |
+| Night 2 | 0.6.0 | 7.82, 7.42, 8.66 | 158, 153, 171 | 20.8, 18.5, 20.4 | 56.4, 56.5, 56.1 | 11,005; 11,003; 11,172 | 5, 5, 4 |
+| | New | 5.42, 7.12, 5.44 | 121, 133, 119 | 8.0, 8.5, 7.5 | 47.3, 47.4, 47.8 | 11,151; 11,191; 11,117 | 4, 4, 4 |
+| Night 3 | 0.6.0 | 6.24, 5.88, 7.36 | 125, 118, 139 | 16.4, 16.4, 18.1 | 56.7, 57.0, 57.0 | 11,351; 11,352; 11,350 | 5, 4, 4 |
+| | New | 4.23, 6.27, 4.51 | 109, 129, 116 | 6.4, 7.6, 6.9 | 45.7, 45.8, 45.5 | 12,710; 12,626; 12,750 | 2, 2, 2 |
+
+Only the coordinators' share has fallen since the build below, probably by [the packed check of the proofs](checking-proofs.md). The nodes' has risen: on night 3 their own cells and nodes took 17 CPU seconds against 0.6.0's 10, probably for [the tighter probes](tighter-probes.md). The seeds differ, so neither is isolated.
+
+## `8625c4dd`, an earlier build, seed 464524
 
 The host had other tenants. 0.6.0's first run waited 478 CPU seconds for it, the new build's first 94, and no other more than 27.
 

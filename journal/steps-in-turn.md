@@ -37,6 +37,9 @@ Yet it readied twice its share of each wave, and climbed far under the final cut
 
 Much of that is only put off. Before the sixth wave it had climbed to about the cut-off of 410, with 221,926 probes by 64 nodes and 6,608 exact searches in all, while the old one had no more to do. Neither run was taken to its end.
 
+**On machines the fall was no faster** ([the trial](the-full-target.md)). The large bank's longest wave at home fell from 38 to 12 s, but it now lifted in every wave, and the run still waited 62 s for it alone.
+A lift of under 400 records a node took up to 7 s while its nodes were about a quarter busy. So a lift's own steps in turn are the limit there, and not its work, which is all that we had counted.
+
 ## What a gateway's core does for a candidate
 
 We had suspected the gateway's handling of foreign candidates. On one core with a node's flags, 400,000 of them take:
