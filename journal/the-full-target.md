@@ -3,31 +3,148 @@
 ## The questions
 
 The target is 25 billion `payments` in 50 banks of about 222 down to 4 machines, on 1,000 machines of one core and 4 GiB.
-[Fifty small banks](fifty-banks-in-waves.md) and [one of 222](a-bank-of-222.md) have each run on under a quarter of that. Neither shows the largest bank answering 49 others, or how slow the slowest of 1,000 machines is, and no smaller cluster can.
+[Fifty small banks](fifty-banks-in-waves.md) and [one of 222](a-bank-of-222.md) have each run on under a quarter of that. Neither shows the largest bank answering 49 others, or how slow the slowest machine is, and no smaller cluster can.
 
-1. Do all banks come up and take their first loads at once?
-2. How long do an ordinary night, the peak, a night with failures and a falling cut-off take, and what do they wait for?
-3. Does a cold run give a night's digests, and does an audit pass?
+After [a first trial](#the-first-trial) we changed the waves, the check of the proofs, reruns and restarts. The second asked:
+
+1. Do an ordinary night, the peak, a night with failures and a falling cut-off now meet their times, and what do they wait for?
+2. Does a cold run give all lists of one night, the banks' own too, and does an audit pass?
+3. What do the untried faults cost?
 
 ## The answer
 
-**The target has still not run: our request for 1,000 machines was refused, since 500 was the most to be had. On those 500, every required night's time is missed.**
+**The target has still not run: our request for 1,000 machines was refused again, since 500 was the most to be had. On those 500, every required night's time is missed, and no kind of night was faster than in the first trial.**
+The machines were others, and the nights closer together, so the two trials don't compare the builds.
 
-We kept the largest bank and the number of banks, and shrank the middle ones: 12.4 billion `payments` (seed 403076) in banks of 221, 40, 20, 13, 10, 8, 7, 6, 6 and 5 machines and forty of 4. The caps were the default ones, and the three coordinators 40 ms away.
-No machine was left out. They were virtual, their traffic passed through tunnels on the same core, and in a night their hosts took 2% of the median one's time and up to 40%. Each figure is one run. The trial took 712 core-hours.
+Both had 12.4 billion `payments` in banks of 221, 40, 20, 13, 10, 8, 7, 6, 6 and 5 machines and forty of 4, the default caps, and three coordinators 40 ms away.
+The second had the seed 656960 and took 492 core-hours. Its first load ran on `2fbf81b2`, and all else on `b8064d04`, which the release follows by a fix to certificates.
+No machine was left out. They were virtual, their traffic passed through tunnels on the same core, and in a night their hosts took 1 to 2% of the median one's time and up to 33%. Each figure is one run.
 
-| | Required | Measured |
+| | Required; the aim | Measured | The first trial |
+|---|---|---|---|
+| An ordinary night, under the high cut-off | 30; 16 s | **56 and 68** | 46 to 54 |
+| The same, under the low one | 30; 16 | **70** | 64 and 76 |
+| The peak | 60; 28 | **83** | 63 |
+| The cut-off falls | 60; 40 | **184** | 147 |
+| A node and a leading gateway are lost | 45; 25 | **68** | 46 |
+| All first loads: half; 90%; the last | 720 | 459; 569; 650 | 318; 369; 421 |
+| A day's load and expiry, on the last machine | 5; 4 | **9 to 19.** Outside the 221, 5 to 8 | 4.7 to 8.2 |
+| The same at the peak | 12; 10 | **24** | 15 |
+| A restart of all | 120 | 50 | 64 and 49 |
+| A cold run of all lists | 180 | **364,** with equal lists | Incomplete after 330 |
+
+All 499 processes were ready 24 s after their first start. No load failed, no process ended unless we killed it, and the only elections in a night were for those. No machine used over 2.9 GB beside its page cache, in the first load and the nights.
+After the restart no node logged "No running machine has a sound copy".
+
+| Night | Rest before it | Loads: half; 90%; the last | The day's lists | The full list | Records that left: the day's; the full | MB |
+|---|---|---|---|---|---|---|
+| The first run | 30 s after the restart | Beforehand | 110 | **123** | 255,285; 20,369 | 901 |
+| 2 | 89 | 5.1; 8.2; 15.9 | **56** | 39 | 285,805; 1,306 | 414 |
+| 3 | 79 | 4.2; 7.8; 14.3 | **68** | 56 | 283,616; 1,359 | 438 |
+| 4, the peak | 82 | 7.4; 13.9; 23.8 | **83** | 56 | 165,010; 1,795 | 1,011 |
+| 5, with two failures | 87 | 3.4; 5.7; 18.9 | **68** | 51 | 257,645; 1,239 | 443 |
+| 6, the cut-off falls from 969 to 621 | 98 | 3.6; 6.7; 11.6 | 73 | **184** | 259,343; 89,116 | 1,374 |
+| 7 | 126 | 3.3; 5.7; 9.4 | 58 | **70** | 263,055; 9,782 | 623 |
+| 8, with three faults | 70, after an audit | 4.3; 8.0; 22.0 | **104** | 81 | 252,739; 5,414 | At least 601 |
+
+Seconds count from the delivery. An old day in wrong units holds the full list's cut-off high. Its bank expired nothing on night 5, so that the fall came apart from the failures. The bank of 20 loaded nothing on night 8, which would have brought another such day.
+
+## The limit
+
+The old count of 8 s has 100,000 candidates, and a node's searches at 3 s. Here 260,000 left.
+
+| Seconds of a mean machine | Night 2 | 4, the peak | 5, failures | 6, the fall | 7 |
+|---|---|---|---|---|---|
+| The load, by the kernel's counters up to its 90%, with loader, tunnels and chores | 4.4 | 7.6 | 2.9 | 3.1 | 2.8 |
+| Bounds and searches, by the runs' own timers | 8.8 | 12.6 | 9.7 | 24.5 | 15.0 |
+| Of those: probes; exact searches; new proofs | 3.3; 3.6; 0.1 | 5.2; 3.6; 0.3 | 3.4; 4.1; 0.2 | 8.9; 5.7; 5.5 | 5.7; 4.8; 1.1 |
+| Round trips, the start and the commit, as counted before | 1.8 | 1.8 | 1.8 | 1.8 | 1.8 |
+| **The limit for this much work** | **15** | **22** | **14** | **29** | **20** |
+| Measured | 56 | 83 | 68 | 184 | 70 |
+
+Relaying would take 2.7 to 8.8 s beside the searches, at the old price. Nights took 3.5 to 6 times this limit. Even without any waiting, a night under the low cut-off would miss its aim of 16 s.
+
+## Where the time went
+
+Times are from the delivery. The waves' rows are the day's, by bank, from the gateways' logs, and they overlap. Shares are means over all 496 nodes from the kernel's counters, in the seconds named. Other programs are the loader and the tunnels.
+Sending is counted with the node: by the timeline it is 5 to 8% of a load and 1 to 2% of a run. The disk took under 1% in every row.
+
+| Night 2: 56 s | Half; 90%; the last | In seconds | The node | Other programs | Lost to the host | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Load and expiry, by machine | 5.1; 8.2; 15.9 | 0 to 8 | 31% | 23% | 5% | 42%, for loaders | A slower machine of the 221 |
+| The load's tail | | 8 to 16 | 17% | 4% | 2% | **78%, for a few machines** | |
+| Opening, by machine of the 221 | 17.4; 18.0; 21.9. Waves begin at 24.4 | 16 to 24 | 17% | 4% | 2% | **79%, for the 221** | The same machine |
+| The first wave leaves | 29.2; 30.6; 34.7 | 24 to 31 | 54% | 5% | 2% | 39% | More work: the 221's six steps in turn |
+| Its scores are asked for | 37.0; 38.9; 40.5 | 31 to 39 | 47% | 5% | 3% | 46%, for other banks | Three probes abroad in turn |
+| The second wave's scores are asked for | 48.6; 50.7; 50.9 | 39 to 51 | 29% | 5% | 2% | 64%, for other banks | Three more |
+| The last step begins, and the commit | 48.8; 52.2; 53.0. Commit at 55.8 | 51 to 56 | 17% | 5% | 2% | 77% | A third wave in five banks |
+| The leading coordinator, in the run | | | 35% | 13% | 6% | 47%, for banks | |
+
+| Night 7: 70 s | Half; 90%; the last | In seconds | The node | Other programs | Lost to the host | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Load and expiry, by machine | 3.3; 5.7; 9.4 | 0 to 6 | 21% | 27% | 6% | 47%, for loaders | A slower machine of the 221 |
+| Opening, by machine of the 221, and the check of the proofs | 10.5; 11.0; 15.2. Waves begin at 17.3 | 10 to 17 | 12% | 4% | 2% | **84%, for the 221** | A slower machine |
+| The first wave leaves | 25.5; 28.5; 32.5 | 17 to 28 | 65% | 5% | 3% | 27% | More work, in the 221 |
+| Its scores are asked for | 35.8; 38.0; 43.7 | 28 to 38 | 45% | 5% | 3% | 49% | Waiting for other banks |
+| The last step begins, and the day's commit | 51.0; 53.5; 55.9. Commit at 58.0 | 38 to 58 | 30% | 5% | 3% | 63%, for other banks | Waiting for other banks |
+| The full list's last three rounds | 69.8 | 58 to 70 | 18% | 5% | 2% | 77% | The 221's wave at home had taken 26 s |
+| The leading coordinator, in the run | | | 18% | 11% | 2% | 68%, for banks | |
+
+### Slow hosts, or the code?
+
+**The tails of the load and the opening are slow hosts, and the code waits for them.** The same four of the 221 were late on most nights. Their loaders mostly needed 1.5 to 2.3 times the median's CPU seconds for the same work, and their hosts took 10 to 35% of a load's time besides.
+They were also still at the last night's chores: just before the delivery their nodes mostly used 60 to 80% of a core. So they were idle for at most a quarter of their loads, and the slowest for none of its opening.
+Night 5's last load was another machine's, which spent 76% of its 19 s waiting for its disk.
+
+We can't tell how much a day's rest would save. Nor can we rule out that the new code is slower too: the median load was as fast as in the first trial, but a node's searches took 8.8 to 9.7 s against 7.6, and 15 against 12.
+
+### What stands in the way
+
+- **An ordinary night: half of it passes before the first record of the day leaves.** On nights 2 and 3 the waves began after 24 s, while the median load had ended after 4 to 5. The snapshot needs every loader's file, and then all banks wait 7 to 15 s for the opening, which the median node of the 221 ends in 1 to 2.
+  The check of the proofs no longer stands out: the opening took 7.7 s under the low cut-off, and 6.7 to 10 under the high one.
+- **Then the waves alone take 31 to 44 s,** more than the whole night may. The 221's first at home took 10 to 14 s in six steps, and a small bank takes eight or nine steps abroad, of up to 6 s each. Of night 7's 263,055 records, 10,874 needed a score.
+- **One slow machine of a small bank still holds all.** On night 3 a bank of 4 took 8.7 s to search for one record and 18 s for its first bounds, while three of its nodes opened second indexes. The full list waited 19 s for it alone.
+- **The peak** has the same tails, with 24 s of load and 8 of opening. Its waves took 51 s and 960 MB, and the leading coordinator was idle for only 17% of their busiest six seconds.
+- **The fall takes 11 rounds,** eight of them of 10 to 22 s. The 221's longest wave at home for the full list fell from 38 to 12 s, but it now has seven of 4 to 12 s, and the run waited 62 s for it alone. After the day's commit the mean node used 16 to 24% of its core.
+- **A night with failures** takes as long as an ordinary one, so only what shortens that helps.
+- **A cold run** spends 104 s on indexes. The day's lists then ended after 223 s with 1.9 GB, and the full one after 364 with 1.1.
+
+## The faults
+
+| Night | Fault | What followed |
 |---|---|---|
-| An ordinary night | 30 s | **46 to 54 s** under the high cut-off. **64 and 76** under the low one, on the last build |
-| The peak | 60 s | **63 s** |
-| The cut-off falls | 60 s | **147 s** |
-| A node and a leading gateway are lost | 45 s | **46 s,** where the night before took 46 too |
-| All first loads: half; 90%; the last | 720 s | 318; 369; 421 s. The bank of 221: 354; 375; 394 |
-| A day's load and expiry, on the last machine | 5 s; 12 at the peak | **4.7 to 8.2 s,** and **29.5** after a restart; **15.0** |
-| A restart of all | 120 s | 64 and 49 s |
-| A cold run of all lists | 180 s | **Incomplete after 300 and 330 s** |
+| 5 | A node of the 221 is killed after 22 s | Its second holders were asked in 0.6 s |
+| 5 | The leading gateway of the bank of 40 is killed after 32 s | The bank was linked in 1.1 s, and sent its wave again after 4.4 |
+| 8 | A node of the 221 is paused from second 1 to 21, in the load | That bank's loads took 7.8; 8.1; 9.9 s, against 5.2; 6.6; 9.4 on night 7 |
+| 8 | The leading coordinator is killed after 36 s | Another led in 0.7 s, and the runs went on after 3 |
+| 8 | The 221's leading gateway is killed after 48 s | The bank was linked in 0.9 s. The day's lists took five rounds, not three |
 
-All 499 processes were ready 25 s after their first start. No load failed, the kernel killed nothing, and the only election in a night was for the gateway that we killed. In the first load and the nights, no machine used over 2.5 GB beside its page cache.
+Night 8's runs took 83 s from their request, against night 7's 60. So the two kills cost about 22 s together, where each may cost 10.
+
+## What was checked
+
+| Night | Check | Found |
+|---|---|---|
+| 7 | A cold run of all lists | Both digests and all 50 banks' own lists are equal |
+| 7 | An audit of the full list, with about ten other records from each bank | Passed in 81 s. One with 100 was incomplete after 110 s, and we cancelled the day's |
+| 8 | A rerun of all lists, without further faults | Both digests and all own lists are equal, after 80 s. It used the same indexes and proofs |
+
+So few samples say little about records that are missing. Nights 1 to 6 were not checked.
+Not tried: machines made slow on purpose, a fault on the peak night, each of night 8's faults alone, and a night after a long rest. Nights 2 to 6 were about 90 s apart, but too unlike to show whether such nights get slower.
+With 1,000 machines the banks of 111, 74 and 55 would be slow at home too, and the slowest machine slower. We don't know by how much.
+
+## Our mistakes
+
+- **We left too little rest,** as [an earlier trial](a-bank-of-222.md#the-loads) had warned. At the deliveries of nights 3, 4 and 5, 82, 136 and 225 nodes were over 30% busy, against 5 and 6 on nights 2 and 7.
+- We generated eleven nights' files at idle priority during the first load, and shipped a build. That may be part of its 650 s.
+- We restarted all 73 s after the last first load, so the first run waited about 30 s for the 221's indexes.
+- We gave the audits too short a deadline again, and that took the time of two more nights.
+- Night 8's loaders had 50 s to get ready, and one began 16 s late. The others' banks were complete after 10 s.
+- One machine's report of night 4 is missing: the driver failed on a line that its meter was still writing. That is not fixed.
+
+## The first trial
+
+It had the seed 403076, took 712 core-hours, and left two or three minutes between nights. Its builds changed as fixes arrived.
 
 | Night | Build | Loads: half; 90%; the last | The day's lists | The full list | Records that left: the day's; the full | MB |
 |---|---|---|---|---|---|---|
@@ -42,96 +159,22 @@ All 499 processes were ready 25 s after their first start. No load failed, the k
 | 10 | The same | 3.5; 5.2; 6.5 | 72 | **76** | 310,054; 6,173 | 900 |
 | 11 | The same | 2.7; 3.6; 4.7 | 60 | **64** | 257,509; 4,822 | 889 |
 
-Seconds count from the delivery. Nights came about two or three minutes after the run before, and eleven machines had a profiler.
-An old day in wrong units holds the full list's cut-off high. Its bank expired nothing on nights 5 and 6, so that the fall came apart from the failures. We left out night 8, which brings another such day.
-**The last build ran only under the low cut-off, and the others' ordinary nights only under the high one.** So the table doesn't compare builds.
+The limit was 12 s for night 5 and 16 for night 11. Cold runs or audits confirmed four full lists and one day's.
 
-On night 6 a node of the 221 was killed after 16 s, and the leading gateway of the bank of 40 after 26 s, when the full list had ended. That bank was linked again in 0.8 s.
+- Under the low cut-off both lists waited 19 s for the check of the proofs, with nodes 87% idle and 11.5 CPU seconds at the coordinator.
+- The 221's first wave took 7 to 11 s in nine steps. In the fall two of its waves took 22 and 38 s, and the run waited 66 s for it alone.
+- Of night 5's 258,768 records 10,447 needed a score, and each wave abroad took 8 to 12 s with nodes mostly idle.
+- On five nights some bank of 4 took 6.6 to 8.7 s for a wave that took the median bank under one.
 
-## The limit
+### What else failed
 
-The old count of 8 s has 100,000 candidates, and a node's searches at 3 s. Here 260,000 left.
+- A cold run scored again all 250,000 records that had left. The day's took 253 s alone, with 4.8 GB, and was incomplete after 300 and 330 s beside the full list.
+- After each restart most nodes of the 221 logged "No running machine has a sound copy" for four minutes, [for a reason found later](a-search-that-was-cubed.md). Night 9 began in the midst of that.
 
-| Seconds of a mean machine | Night 5 | Night 11 |
-|---|---|---|
-| The load, by the kernel's counters, with the loader and the tunnels | 2.5 | 2.1 |
-| Bounds and searches, by the runs' own timers | 7.6 | 12.0 |
-| Of those: probes; exact searches | 2.3; 3.8 | 3.8; 4.7 |
-| Round trips, the start and the commit, as counted before | 1.8 | 1.8 |
-| **The limit for this much work** | **12** | **16** |
-| Measured | 46 | 64 |
+### Its mistakes
 
-Relaying would take 2.6 and 5.7 s beside the searches, at the old price. So even without any waiting, only fewer or cheaper searches reach 8 s, and both nights took four times this new limit.
-
-## Where the time went
-
-Times are from the delivery. The waves' rows are the day's, by bank, from the gateways' logs, and they overlap. Shares are means over all 496 nodes from the kernel's counters, in the seconds named. Other programs are the loader and the tunnels.
-Sending is counted with the node: by the timeline it is 6% of a load and 2% of a run. The disk took under 1% in every row.
-
-| Night 5: 46 s | Half; 90%; the last | In seconds | The node | Other programs | Lost to the host | Waiting | Why the last was last |
-|---|---|---|---|---|---|---|---|
-| Load and expiry, by machine | 3.7; 4.9; 6.1 | 0 to 5 | 22% | 29% | 5% | 44%, for loaders | Slower machines of the 221 |
-| Opening, by machine of the 221 | 7.2; 11.1; 12.0 | 6 to 12 | 17% | 5% | 3% | 75%, for the 221 | 73 nodes opened second indexes for 21 that lagged |
-| The first wave leaves | 15.9; 17.4; 21.8 | 12 to 17 | 49% | 5% | 3% | 43% | More work: the 221's nine steps in turn |
-| Its last step abroad begins | 23.8; 27.3; 28.3 | 17 to 27 | 35% | 5% | 3% | 57%, for other banks | It left last |
-| The second wave leaves | 27.4; 28.9; 34.3 | 27 to 35 | 21% | 5% | 3% | 72%, for other banks | More work: three banks of 4 took 5 to 7 s at home |
-| A third wave of 25,000, and the commit | 44.6; 44.7; 45.9 | 35 to 46 | 18% | 4% | 3% | 74%, for other banks | All waited 3 s for one bank's exact search |
-| The leading coordinator, in the run | | | 31% | 13% | 10% | 45%, for banks | |
-
-| Night 11: 64 s | Half; 90%; the last | In seconds | The node | Other programs | Lost to the host | Waiting | Why the last was last |
-|---|---|---|---|---|---|---|---|
-| Load and expiry, by machine | 2.7; 3.6; 4.7 | 0 to 4 | 21% | 32% | 6% | 42%, for loaders | Slower machines of the 221 |
-| Opening, and the check of the proofs | All at about 25 | 7 to 25 | 7% | 4% | 2% | **87%, for the check** | It ends for all together |
-| The first wave leaves | 30.4; 31.8; 35.9 | 25 to 30 | 69% | 5% | 3% | 22% | More work, in the 221 |
-| Its last step abroad begins | 38.7; 47.4; 51.6 | 30 to 42 | 61% | 7% | 4% | 28% | Probably the 221, which answered beside its own wave |
-| The second wave leaves | 48.5; 52.3; 52.9 | 42 to 58 | 28% | 5% | 3% | 64%, for other banks | Each follows its bank's first |
-| The full list's last waves, and the commit | 63.6 | 58 to 64 | 13% | 4% | 2% | 81% | The 221's wave at home had taken 19 s |
-| The leading coordinator, in the run | | | 36% | 10% | 6% | 48%, for banks | |
-
-What stands in the way, in the order of its cost:
-
-- **Under the low cut-off, both lists wait 19 s before their first wave, by the profiles for the check of the proofs.** On night 10 the 221's indexes were open after 2.2 s, and the first wave began after 21.
-  In those seconds the leading coordinator used 11.5 CPU seconds: 4.9 in the JVM's own thread, which collects, and 1.9 in `Participants.checkProofs`, mostly `WitnessCounts.sum`. Its own memory was 1.35 GB, against 0.75 before the fall. The day's list waits with the full one.
-- **The 221 takes its steps at home in turn.** Its first wave took 7 to 11 s on ordinary nights, against 3.6 in the median bank on night 5. A probe of 39,499 records took it 2.4 to 6 s.
-  When the cut-off fell, two of its waves took 22 and 38 s, and the run waited 66 s for it alone. In the second the other banks' nodes were 4% busy and its own about 20%.
-- **Too many records leave.** Of night 5's 258,768, only 10,447 needed a score. Each wave abroad is five or six steps in turn, and takes 8 to 12 s with nodes mostly idle.
-- **One small bank's exact search at home holds all.** On nights 2, 3, 5, 6 and 7 some bank of 4 took 6.6 to 8.7 s for a wave that took the median bank under one. On night 2 that was one search for 2,226 records.
-- **Help for laggards cost the opening 3 s.** The last build asks later, and its nodes opened in 2.2 s on night 10.
-- **A bank has one gateway.** On night 2 the 221's was idle for 10 s of 54, since its host took 19 and the tunnels 10.
-
-## What else failed
-
-- **A cold run scores again all that had left.** After its own four waves, the day's list sent about 250,000 records to be scored exactly, with 3.2 GB between sites. It missed its first deadline in that step. At the second it had also waited 143 s for its turn.
-- **After each restart, the 221's chores failed for four minutes.** Most of its nodes logged "No running machine has a sound copy", while all machines were up. The second time that named 135 files, and the bank of 20 did so too. It ended by itself. [The cause](a-search-that-was-cubed.md) was found later.
-  A cold run then waited 129 s for the 221 alone, against 13 s at another time.
-- **Night 9 took 227 s.** It began 160 s after a restart, in the midst of that: the 221 loaded for 29.5 s, where no other bank passed 5.2, and the opening took 38 s. Its window had two days, and it went through an unguided day's four waves. One bank of 4 took 33 s for its first. We didn't separate these causes.
-
-## What was checked
-
-| Night | The full list | The day's list |
-|---|---|---|
-| 3 | An audit passed in 55 s. A cold run on the next build gave its digest in 228 s | A cold run was incomplete after 300 s |
-| 6 | A cold run gave its digest in 85 s | Not checked |
-| 7 | An audit passed in 49 s | Not checked |
-| 11 | A cold run gave its digest in 264 s | A cold run of it alone gave its digest in 253 s, with 4.8 GB. One beside the full list was incomplete after 330 s, and an audit after 100 |
-
-An audit rescores the listed records by a plain scan, here with about ten others from each bank, which says little about records that are missing. The banks' own lists were not compared, and no other night was checked.
-
-Not tried: losing the 221's gateway or a coordinator, a pause, a fault in the load, machines at half speed, and on the last build the peak, a fall or any failure.
-With 1,000 machines the banks of 111, 74 and 55 would be slow at home too, and the slowest machine slower. We don't know by how much.
-
-## Our mistakes
-
-- For night 6's cold run we asked for the question `day`, which has the newest night's window. On the older snapshot that was empty, so the night with failures has no check of its day's list.
-- We gave two cold runs and the day's audit too short a deadline.
-- We took the last build only after the fall, and left out a night just before its first.
-- Logs were being collected during night 5's first 13 s, and the 221 was still busy with the peak's chores when it began.
-- The first loads of some of the 221 began up to 28 s late, while they asked whether their bank was up. That is in their times.
-- We first blamed the slow opening on the 221's slowest nodes. Two thirds had opened in 1.6 s, and the rest were helping.
-
-Loaders that find their day already generated are ready in about 20 s, and the slowest in 30 to 40, or 80 after a restart. This trial's scripts did that around [the driver](trial-driver.md), and fetched all banks' timelines in one JVM. The driver itself does neither yet.
-
-## The questions for a second trial
-
-The solver's waves, the proofs' check, reruns and restarts are changing after the above. Only machines show whether that shortens a night whose time is waiting for the largest bank and the slowest host.
-Do the four kinds of night now meet their times? Does a cold run give all lists of one night, the banks' own too? What do the untried faults cost?
+- We asked a cold run for the bare question `day` on an older snapshot, where its window was empty.
+- Two cold runs and an audit had too short a deadline.
+- The last build ran only under the low cut-off, so the table doesn't compare builds.
+- Logs were being collected during night 5's first 13 s, and some first loads began up to 28 s late.
+- We first blamed the slow opening on the 221's slowest nodes. Two thirds had opened in 1.6 s, and the rest were helping laggards.
