@@ -33,7 +33,7 @@ No machine was left out. They were virtual, their traffic passed through tunnels
 | A restart of all | 120 | 50 | 64 and 49 |
 | A cold run of all lists | 180 | **364,** with equal lists | Incomplete after 330 |
 
-All 499 processes were ready 24 s after their first start. No load failed, no process ended unless we killed it, and the only elections in a night were for those. No machine used over 2.9 GB beside its page cache, in the first load and the nights.
+All 499 processes were ready 24 s after their first start. In the first load and the nights no load failed, no process ended unless we killed it, and the only elections were for those. No machine used over 3 GB beside its page cache.
 After the restart no node logged "No running machine has a sound copy".
 
 | Night | Rest before it | Loads: half; 90%; the last | The day's lists | The full list | Records that left: the day's; the full | MB |
@@ -77,7 +77,7 @@ Sending is counted with the node: by the timeline it is 5 to 8% of a load and 1 
 | The first wave leaves | 29.2; 30.6; 34.7 | 24 to 31 | 54% | 5% | 2% | 39% | More work: the 221's six steps in turn |
 | Its scores are asked for | 37.0; 38.9; 40.5 | 31 to 39 | 47% | 5% | 3% | 46%, for other banks | Three probes abroad in turn |
 | The second wave's scores are asked for | 48.6; 50.7; 50.9 | 39 to 51 | 29% | 5% | 2% | 64%, for other banks | Three more |
-| The last step begins, and the commit | 48.8; 52.2; 53.0. Commit at 55.8 | 51 to 56 | 17% | 5% | 2% | 77% | A third wave in five banks |
+| The last step begins, and the commit | 48.8; 52.2; 53.0. Commit at 55.8 | 51 to 56 | 17% | 5% | 2% | 77% | Five banks asked for scores a third time |
 | The leading coordinator, in the run | | | 35% | 13% | 6% | 47%, for banks | |
 
 | Night 7: 70 s | Half; 90%; the last | In seconds | The node | Other programs | Lost to the host | Waiting | Why the last was last |
@@ -93,19 +93,19 @@ Sending is counted with the node: by the timeline it is 5 to 8% of a load and 1 
 ### Slow hosts, or the code?
 
 **The tails of the load and the opening are slow hosts, and the code waits for them.** The same four of the 221 were late on most nights. Their loaders mostly needed 1.5 to 2.3 times the median's CPU seconds for the same work, and their hosts took 10 to 35% of a load's time besides.
-They were also still at the last night's chores: just before the delivery their nodes mostly used 60 to 80% of a core. So they were idle for at most a quarter of their loads, and the slowest for none of its opening.
+They were also still at the last night's chores: just before the delivery their nodes mostly used 60 to 80% of a core. So they were idle for at most a quarter of their loads, and the slowest hardly at all in its opening.
 Night 5's last load was another machine's, which spent 76% of its 19 s waiting for its disk.
 
 We can't tell how much a day's rest would save. Nor can we rule out that the new code is slower too: the median load was as fast as in the first trial, but a node's searches took 8.8 to 9.7 s against 7.6, and 15 against 12.
 
 ### What stands in the way
 
-- **An ordinary night: half of it passes before the first record of the day leaves.** On nights 2 and 3 the waves began after 24 s, while the median load had ended after 4 to 5. The snapshot needs every loader's file, and then all banks wait 7 to 15 s for the opening, which the median node of the 221 ends in 1 to 2.
+- **An ordinary night: half of it passes before the first record of the day leaves.** On nights 2 and 3 the waves began after 24 s, while the median load had ended after 4 to 5. The snapshot needs every loader's file, and then all banks wait 7 to 15 s for the opening, which the median node of the 221 ends in about one.
   The check of the proofs no longer stands out: the opening took 7.7 s under the low cut-off, and 6.7 to 10 under the high one.
 - **Then the waves alone take 31 to 44 s,** more than the whole night may. The 221's first at home took 10 to 14 s in six steps, and a small bank takes eight or nine steps abroad, of up to 6 s each. Of night 7's 263,055 records, 10,874 needed a score.
 - **One slow machine of a small bank still holds all.** On night 3 a bank of 4 took 8.7 s to search for one record and 18 s for its first bounds, while three of its nodes opened second indexes. The full list waited 19 s for it alone.
 - **The peak** has the same tails, with 24 s of load and 8 of opening. Its waves took 51 s and 960 MB, and the leading coordinator was idle for only 17% of their busiest six seconds.
-- **The fall takes 11 rounds,** eight of them of 10 to 22 s. The 221's longest wave at home for the full list fell from 38 to 12 s, but it now has seven of 4 to 12 s, and the run waited 62 s for it alone. After the day's commit the mean node used 16 to 24% of its core.
+- **The fall takes 11 rounds,** eight of them of 10 to 22 s. The 221's longest wave at home for the full list fell from 38 to 12 s, but it now has eight of 4 to 12 s, and the run waited 62 s for it alone. After the day's commit the mean node used 16 to 24% of its core.
 - **A night with failures** takes as long as an ordinary one, so only what shortens that helps.
 - **A cold run** spends 104 s on indexes. The day's lists then ended after 223 s with 1.9 GB, and the full one after 364 with 1.1.
 
@@ -137,9 +137,9 @@ With 1,000 machines the banks of 111, 74 and 55 would be slow at home too, and t
 
 - **We left too little rest,** as [an earlier trial](a-bank-of-222.md#the-loads) had warned. At the deliveries of nights 3, 4 and 5, 82, 136 and 225 nodes were over 30% busy, against 5 and 6 on nights 2 and 7.
 - We generated eleven nights' files at idle priority during the first load, and shipped a build. That may be part of its 650 s.
-- We restarted all 73 s after the last first load, so the first run waited about 30 s for the 221's indexes.
+- We restarted all 73 s after the last first load, which is probably why the first run waited 35 s for the 221's indexes.
 - We gave the audits too short a deadline again, and that took the time of two more nights.
-- Night 8's loaders had 50 s to get ready, and one began 16 s late. The others' banks were complete after 10 s.
+- Night 8's loaders had 50 s to get ready, and one began 16 s late. The 221 had loaded after 10 s.
 - One machine's report of night 4 is missing: the driver failed on a line that its meter was still writing. That is not fixed.
 
 ## The first trial
