@@ -1,10 +1,22 @@
 # Independent checks of 0.7.0
 
-The tester, a model, wrote none of the product. It had four cores for 100 minutes, while the solver, the loads and the search kernels were being changed. It found no wrong list, lost record or leak.
+Two testers, both models, wrote none of the product. The first worked while the solver was being changed, and the second checked the final code.
+Neither found a wrong list, a lost record or a leak. All ran on one machine.
+
+The last change of `src` is 406eb2e6, which 5a481d42 has. It differs from b8064d04 only in the start of a renewed certificate, and in two tests.
+
+| Check, once each | Commit | Result |
+|---|---|---|
+| Histories: default, five banks, `--disasters all` | 5a481d42 | Two passed. The third had [one false alarm](#the-alarms), and passes with that rule mended |
+| All 263 scripts of earlier bugs | b8064d04 | All that were right on 0.6.0 are right, and two more. [Two known bugs show](#scripts) |
+| The 20 scripts on revocations, HTTPS, upgrades and moves | 5a481d42 | Right |
+| The simulation's seeds 9,400,000 to 9,404,999 | b8064d04 | 5,000 passed. Of every 20, 11 were plain, 5 had `runbooks`, 2 `restores` and 2 `schemas` |
+
+**Not done:** the seeds and the other 243 scripts on 406eb2e6; the scripts' controls; histories with default caps, racks or text ids on the final code; and anything on more than one machine. Histories have a few thousand records, so they take none of the paths for large banks.
 
 ## What is promised
 
-[The promises of 0.5.0](promises-of-0.5.0.md) stand, with [0.6.0's changes](history-checker-0.6.0.md). The manual adds these:
+[The promises of 0.5.0](promises-of-0.5.0.md) stand, with [0.6.0's changes](history-checker-0.6.0.md). The manual adds these. Only the histories and the simulation were repeated on the final code.
 
 | Promise | Checked by |
 |---|---|
@@ -18,10 +30,58 @@ The tester, a model, wrote none of the product. It had four cores for 100 minute
 | H4. An unlisted record gets the exact score of a list with older neighbors | The page and the command |
 | V1. Sites with one link version work together, and any other is named | Builds with other versions |
 | A score without `--snapshot` covers all that was acknowledged, also if it cuts none | 141 scores, each just after a load, an undo, a retirement or a restart |
-| Each bank keeps its own credit | The fuzzer, the simulation |
+| Each bank keeps its own credit | The simulation. The fuzzer last ran on 8625c4dd |
 | The timeline's figures, the seconds of a search or a failover, shedding load | Not checked |
 
-## Late records, searches and mixed builds
+## Histories
+
+The independent checker knew no late records. [The difference](history-checker-0.7.0.diff) adds T1 to T3, H1 and H2, and nine planted errors. It has two excuses, both only for what a disaster touched: a report without `idLeft`, and the recovery's entry below.
+Of the 63 planted errors, 62 were flagged, and one had no place in the two records that were tried.
+
+Each history had six cores, the vector kernel and `--pace 3`. Those with `--disasters all` met all five kinds.
+
+| Seed | Commit | Options | Requests | Runs committed | Lists with `late` | Alarms |
+|---|---|---|---|---|---|---|
+| 730001 | 5a481d42 | `--seconds 240 --gap 20` | 6,907 | 123 | 29 | None |
+| 730002 | 5a481d42 | `--nodes 1,1,1,1,1 --seconds 270 --gap 50` | 17,337 | 100 | 27 | None |
+| 730003 | 5a481d42 | `--disasters all --nodes 3,3 --seconds 340 --gap 30` | 9,387 | 83 | 10 | The third below |
+| 720001 | 7c39d653 | As 730001 | 7,050 | 133 | 27 | None |
+| 720002 | 726c4c56 | As 730003 | 9,188 | 53 | 13 | The first two below |
+
+The first tester ran eight more, 710001 to 710008, from f7809565 to ce53d985, with 225 committed runs. Their only alarms were the checker's or its client's own.
+
+### The alarms
+
+| Alarm | Whose fault | Now |
+|---|---|---|
+| A search gave a total of 43 with 42 records | The product's | [Fixed](bugs/search-mixes-two-positions.md). All 262 searches of the final histories fit one position |
+| In mid-restore a bank called an own list lost, which was back 19 s later | The product's | Open, and among [the limits](../docs/limits.md). The rule stays, and it did not recur |
+| "A change of policy replaced one that it had not seen" | The checker's | Mended, as follows |
+
+The client had seen `scores` at 967,745, and the log has its change from that to 190,883. A restore then lost a later, looser change, which [is not made again](../docs/runs.md#a-bank-that-loses-data). The recovery logged 190,883 to 190,883, and the rule took that entry for the client's, by its value.
+The rule now passes over an entry only if it is the recovery's, leaves `scores` alone and falls in a disaster of that bank. The same three records were checked again without an alarm, and a wrong `before` that was planted in that very change is flagged. No second reader has checked this change.
+
+## Scripts
+
+They ran up to seven at a time on each six cores. A first pass, from abd91aea to e87e8835, had the same results.
+
+| Script | Result |
+|---|---|
+| 260 | Right |
+| `feeds-full-holder-stops-erasure` | Can't tell. [Its copy](scripts-of-0.6.0.md) is right, as on 0.6.0 |
+| `history-K17-one-down-one-restarts` | Shows its [known issue](bugs/history-K17-one-down-one-restarts.md), as on 0.6.0 |
+| `reports-pg-jit-slows-partitioned-poll` | Shows its bug, which was found in 0.6.0 and is not fixed: a poll of a table with many partitions took 104 s, and 9 s with PostgreSQL's JIT off |
+
+## The moves' loaders
+
+[The change of `MovesSimulationTest`](changed-tests.md#the-moves-loaders-confirm-their-loads) is sound, and as strict for all that is promised. The manual acknowledges a load only once the ledger holds its position, and the old loaders didn't wait for that.
+On the final code the old test fails at seed 22 as described, and the new one passes. With a planted bug that reuses a snapshot after a reported load, the new one fails at seed 13, by the same check.
+
+## The first tester's checks
+
+None was repeated on the final code.
+
+### Late records, searches and mixed builds
 
 These ran on f7809565, from the manual.
 
@@ -38,26 +98,7 @@ These ran on f7809565, from the manual.
 | With coordinators of another wire version, commands said only that none could be reached | Fixed in dfa5b0b2. Not tried again |
 | A float32's exact value pushed the Share column off a laptop's screen | Fixed in 7911f78c. Not tried again |
 
-## Histories
-
-The independent checker knew no late records, and crashed on a report without `idLeft`. [The difference](history-checker-0.7.0.diff) adds T1 to T3, H1 and H2. It lets `idLeft` be absent only for a run of which a disaster may have taken the bank's entries. Six errors that were planted in a record were each flagged under their rule.
-
-All but 710005 used the plain kernel. With so few cores few runs commit, so each pass says less than one of 0.6.0's.
-
-| Seed | Commit | Options | Requests | Runs committed | Lists with `late` | Alarms |
-|---|---|---|---|---|---|---|
-| 710001 | f7809565 | `--nodes 3,1` | 5,423 | 71 | 15 | Five, for an option `--late` that the new client had made up |
-| 710002 | 157febd8 | `--disasters all --nodes 3,3`. It met `old_ledger`, `restore_old` and `restore` | 6,554 | 44 | 13 | None, after the rule for `idLeft` |
-| 710003 | 157febd8 | Five banks | 10,290 | 25 | 3 | None |
-| 710004 | b0ec7467, shrunk | `--nodes 6,2 --rows 2500` | 3,477 | 29 | 3 | None |
-| 710005 | 601f6f35 | `--caps default --nodes 3,2 --rows 4000` | 2,986 | 12 | 4 | None |
-| 710006 | b8b5f71f | `--disasters put_back,lost_hub --schemas 2 --ids text --nodes 3,1` | 4,871 | 12 | 4 | One: an audit of an own list that a put-back had taken. It is a known false alarm, and the rule stays |
-| 710007 | 501141f7 | Five banks | 6,501 | 15 | 2 | None |
-| 710008 | ce53d985 | The default banks and faults, for 130 s | 2,173 | 17 | 4 | None |
-
-[The project's own check](../docs/history-check.md) passed on 2b5795fe with seed 7201, two banks of three and 24 faults, but no lasting ones. It committed 72 runs, and ranked 203 late records.
-
-## Other checks
+### Other checks
 
 Small data takes none of the paths that were added for large nodes and banks. So a **shrunk** build lowered their thresholds: deep probes, fringes, relays, packed bundles, help for slow nodes, hasty waves and cells of 24 records. Whether each path was then taken was not counted.
 
@@ -66,11 +107,8 @@ Small data takes none of the paths that were added for large nodes and banks. So
 | Nights of real processes with the vector kernel, 5% of each day a night late, and a process killed from the third on: five of 700,000 `payments`, three of 240,000 `duplicates` on banks of four, and three of 500,000 `payments` | 2b5795fe, a03b2048, ce53d985 | Full, day's and own lists, also with older neighbors, were right to the bit. The judge's program got masks for the window and the neighbors |
 | The simulation: seeds 9,100,000 to 9,100,199, and 30 at a time from 9,210,000 on, with `in-waves`, `runbooks`, `restores` or shrunk | f7809565 to b8b5f71f | 380 of 380 passed |
 | A fuzzer in one JVM with real threads: uneven banks, caps, own lists, guided days, failovers and reruns against brute force, and from 2b5795fe on against the credit. About half were shrunk | 157febd8 to 8625c4dd | 447 of 447 passed |
-| The scripts of earlier bugs that lie nearest to the changes | 157febd8 to 501141f7 | 28 of 28 were right |
 
-**Not done:** 5,000 seeds of the simulation, which take about 280 minutes of a core; the other 235 scripts; `--disasters all` after 157febd8; and anything on more than one machine. The solver's changes between ce53d985 and 8625c4dd met only 16 seeds of the fuzzer.
-
-## Changed tests
+### Changed tests
 
 The tester read the changed tests of the larger commits from f7809565 to ce53d985, and not of every commit.
 
