@@ -140,7 +140,7 @@ With 1,000 machines the banks of 111, 74 and 55 would be slow at home too, and t
 - We restarted all 73 s after the last first load, which is probably why the first run waited 35 s for the 221's indexes.
 - We gave the audits too short a deadline again, and that took the time of two more nights.
 - Night 8's loaders had 50 s to get ready, and one began 16 s late. The 221 had loaded after 10 s.
-- One machine's report of night 4 is missing: the driver failed on a line that its meter was still writing. That is not fixed.
+- One machine's report of night 4 is missing: the driver failed on a line that its meter was still writing. That is fixed.
 
 ## The first trial
 

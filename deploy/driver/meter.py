@@ -69,7 +69,8 @@ def sample(pid: int, state: Path) -> Sample:
 
 
 def read(file: Path) -> Iterator[Sample]:
-    for line in file.read_text().splitlines():
+    # The meter may be in the middle of its last line.
+    for line in file.read_text().split("\n")[:-1]:
         at, *rest = line.split()
         yield Sample(float(at), *map(int, rest))
 

@@ -129,6 +129,21 @@ class TrialDriverTest {
   }
 
   @Test
+  void aReportLeavesOutTheLineThatTheMeterIsWriting() {
+    String python = Aloof.start(new ProcessBuilder("python/tools")).join().ok().out().strip();
+    String script =
+        """
+        import meter, pathlib, sys
+        file = pathlib.Path(sys.argv[1])
+        file.write_text("1 " * len(meter.Sample._fields) + "\\n2 2")
+        print(*(int(each.at) for each in meter.read(file)))
+        """;
+    var command = new ProcessBuilder(python, "-B", "-c", script, dir + "/meter");
+    assertEquals(
+        "1", Aloof.start(command.directory(new File("deploy/driver"))).join().ok().out().strip());
+  }
+
+  @Test
   void generatesEachNightOnce() throws IOException {
     Path calls = dir.resolve("calls");
     aloof =
