@@ -59,7 +59,7 @@ The first tester ran eight more, 710001 to 710008, from f7809565 to ce53d985, wi
 | "A change of policy replaced one that it had not seen" | The checker's | Mended, as follows |
 
 The client had seen `scores` at 967,745, and the log has its change from that to 190,883. A restore then lost a later, looser change, which [is not made again](../docs/runs.md#a-bank-that-loses-data). The recovery logged 190,883 to 190,883, and the rule took that entry for the client's, by its value.
-The rule now passes over an entry only if it is the recovery's, leaves `scores` alone and falls in a disaster of that bank. The same three records were checked again without an alarm, and a wrong `before` that was planted in that very change is flagged. No second reader has checked this change.
+The rule now passes over an entry only if it is the recovery's, leaves `scores` alone and falls in a disaster of that bank. The same three records were checked again without an alarm, and a wrong `before` that was planted in that very change is flagged. The solver's author, a model, read the change and found it as strict: no client makes such an entry, and every change that moves `scores` is still compared.
 
 ## Scripts
 
